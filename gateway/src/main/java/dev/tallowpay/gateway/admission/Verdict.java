@@ -1,0 +1,13 @@
+package dev.tallowpay.gateway.admission;
+
+import dev.tallowpay.rpc.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an attempt ended.
+ *
+ * @param retryAfterNanos when to come back; meaningful unless the reply is an answer
+ * @param ticket present if that return is booked
+ */
+public record Verdict(
+        Reply reply, long retryAfterNanos, @Nullable String ticket) {}

@@ -1,0 +1,28 @@
+package dev.tallowpay.rpc;
+
+/** The pressure and the retry allowance that travel back up a chain of calls. */
+public final class Feedback {
+    private long queuedNanos;
+    private double retryShare = 1;
+
+    /**
+     * Adds time that the call spent waiting behind other work. Time that it would also have taken on
+     * an idle system, such as a disk sync, does not belong here.
+     */
+    public void queued(long nanos) {
+        queuedNanos += Math.max(0, nanos);
+    }
+
+    public long queuedNanos() {
+        return queuedNanos;
+    }
+
+    void allow(double share) {
+        retryShare = Math.min(retryShare, share);
+    }
+
+    /** The fewest retries per first attempt that any tier on the path will take. */
+    public double retryShare() {
+        return retryShare;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+import java.util.Locale;
+
+/**
+ * A class of traffic. Each flow has its own limit, stall detector and retry book for each shard, so
+ * that trouble in one costs the others nothing.
+ *
+ * <p>Priority needs no scheduler: where flows share a bottleneck, the one that tolerates the least
+ * queueing backs off first.
+ */
+public enum Flow {
+    /** Checkouts, refunds and top-ups. */
+    PAYMENT(40, true),
+    /** Balances, orders, events, and looking up or closing a key. */
+    ACCOUNT(20, true),
+    CART(28, true),
+    /** A merchant's price changes. */
+    CATALOG(28, true),
+    QUOTE(20, true),
+    /** Credits moving between shards. */
+    SETTLEMENT(40, false),
+    /** Pricing nodes reading the catalog: the feed, and read-through for a product they lack. */
+    PRICE_FEED(40, false);
+
+    private final Duration queueTarget;
+    private final boolean live;
+
+    Flow(int queueTargetMillis, boolean live) {
+        this.queueTarget = Duration.ofMillis(queueTargetMillis);
+        this.live = live;
+    }
+
+    /** The queueing delay, summed over all hops, above which this flow lowers its limit. */
+    public Duration queueTarget() {
+        return queueTarget;
+    }
+
+    /** Whether each call stands for one attempt of a caller, and so counts towards amplification. */
+    public boolean live() {
+        return live;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

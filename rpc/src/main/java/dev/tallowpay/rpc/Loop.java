@@ -1,0 +1,32 @@
+package dev.tallowpay.rpc;
+
+import dev.tallowpay.overload.Clock;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that owns a node's sockets and state. A node that needs more CPU is several nodes.
+ * Only {@link #execute} and {@link #nanos} may be called from other threads.
+ *
+ * <p>The loop works in turns: read every socket, run tasks, run the {@link #atEndOfTurn} actions,
+ * write. Whatever one turn produces for one peer leaves in one system call.
+ */
+public interface Loop extends Clock, Executor {
+    void after(Duration delay, Runnable task);
+
+    /** Runs the task with at least {@code period} between runs; it does not catch up after a pause. */
+    void every(Duration period, Runnable task);
+
+    /** Runs the action once, when this turn has read all its input. This is where batches are sealed. */
+    void atEndOfTurn(Runnable action);
+
+    /**
+     * When the previous turn began to look for input. Whatever is read in this turn arrived after
+     * that, unless the previous turn left it unread.
+     */
+    long previousPoll();
+
+    /** For registering further epoll channels with this loop. */
+    EventLoop netty();
+}

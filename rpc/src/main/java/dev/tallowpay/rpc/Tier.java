@@ -1,0 +1,16 @@
+package dev.tallowpay.rpc;
+
+import java.util.Locale;
+
+/** The four kinds of node, in the order that a checkout visits them. */
+public enum Tier {
+    GATEWAY,
+    PRICING,
+    LEDGER,
+    STORE;
+
+    /** The name used in files, metrics and node names. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallowpay</groupId>
+    <artifactId>tallowpay</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallowpay-store</artifactId>
+  <description>The sharded, replicated transaction store.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tallowpay</groupId>
+      <artifactId>tallowpay-store-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallowpay</groupId>
+      <artifactId>tallowpay-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,18 @@
+package dev.tallowpay.store;
+
+import dev.tallowpay.raft.Witnesses;
+import dev.tallowpay.raft.log.Disk;
+import java.nio.file.Path;
+
+/**
+ * What a replica needs from its process.
+ *
+ * @param dataDir holds everything that this replica persists: {@code log/}, {@code state/} and, while
+ *     one is in transit, {@code snapshots/}
+ */
+public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses) {
+    /** The only settings that a production node uses. */
+    public static StoreSettings in(Path dataDir) {
+        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tallowpay.store.api;
+
+/** Bounds on what the store takes and gives. Replicas must agree on them, so they are not settings. */
+public final class StoreLimits {
+    /** The longest owner, in UTF-8 bytes. */
+    public static final int OWNER_BYTES = 255;
+
+    /** Totals and feeds are numbered from 0 to one less than this. */
+    public static final int TOTALS_AND_FEEDS = 8;
+
+    /** The largest transaction or query. */
+    public static final int REQUEST_BYTES = 256 * 1024;
+
+    /** A scan, page or tail stops at this many items, whatever its own limit. */
+    public static final int PAGE_ITEMS = 1000;
+
+    /** A scan, page, tail or parcel stops once it holds this much. */
+    public static final int PAGE_BYTES = 128 * 1024;
+
+    /** With this many unacknowledged sends to one shard, transactions that send there are backlogged. */
+    public static final long BACKLOG_SENDS = 1_000_000;
+
+    private StoreLimits() {}
+}

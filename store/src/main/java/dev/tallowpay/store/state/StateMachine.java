@@ -1,0 +1,71 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What one replica of a shard stores. Commands and queries are serialized {@code StoreRequest}s, and
+ * answers are serialized {@code StoreResponse}s. The same entries give the same state everywhere.
+ *
+ * <p>It has no write-ahead log of its own: after a crash it reopens at an index no lower than {@link
+ * #durableIndex()}, and the replicated log supplies the rest. Use it from one thread at a time.
+ */
+public interface StateMachine extends AutoCloseable {
+    /** Whether the request must go through the log. It looks only at the first byte. */
+    static boolean isWrite(byte[] request) {
+        return request.length > 0 && (request[0] & 0xFF) >>> 3 <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER;
+    }
+
+    /**
+     * Applies the commands of one log entry, in order. Indexes must rise, and may skip.
+     *
+     * @param logTimeMillis the entry's log time, which never goes back
+     * @param commands may be empty
+     * @param answer false if nobody waits here, which saves building the answers
+     * @return one answer for each command, or nothing if {@code answer} is false
+     */
+    List<byte[]> apply(long index, long logTimeMillis, List<byte[]> commands, boolean answer);
+
+    /**
+     * Answers from everything applied so far.
+     *
+     * @param logTimeMillis the leader's log time now, for leases and ages
+     */
+    byte[] read(byte[] query, long logTimeMillis);
+
+    /**
+     * Does the upkeep that is due, such as starting a flush. Call it about ten times a second.
+     *
+     * @return whether there is room for more. False while the disk is full or too slow: stop applying
+     *     and proposing entries, and it turns true again by itself once the disk has recovered
+     */
+    boolean maintain();
+
+    long appliedIndex();
+
+    /** The log time of the last entry applied. */
+    long appliedTimeMillis();
+
+    /** The log up to this index is not needed after a crash. It follows the applied index by seconds. */
+    long durableIndex();
+
+    /**
+     * Writes the state into a new folder on the same file system, as a flat set of files, most of them
+     * hard links. It blocks for one flush.
+     *
+     * @return the index that the checkpoint holds, which is the applied index
+     */
+    long checkpoint(Path folder) throws IOException;
+
+    /**
+     * Replaces the state with a checkpoint, taking over its folder, which must be on the same file
+     * system and synced. A crash leaves either the old state or the new.
+     */
+    void restore(Path folder) throws IOException;
+
+    /** Makes everything applied durable, if the disk allows, and releases the folder. */
+    @Override
+    void close();
+}

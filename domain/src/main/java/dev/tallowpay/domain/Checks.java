@@ -1,0 +1,73 @@
+package dev.tallowpay.domain;
+
+import org.jspecify.annotations.Nullable;
+
+/** Holds values against {@link Limits}, and remembers the first fault. */
+final class Checks {
+    private @Nullable String fault;
+
+    @Nullable
+    String fault() {
+        return fault;
+    }
+
+    Checks id(String field, String value) {
+        return text(field, value, Limits.MAX_ID_BYTES);
+    }
+
+    Checks sku(String value) {
+        return text("sku", value, Limits.MAX_SKU_BYTES);
+    }
+
+    Checks amount(String field, long value) {
+        return range(field, value, 1, Limits.MAX_AMOUNT);
+    }
+
+    Checks quantity(long value) {
+        return range("quantity", value, 1, Limits.MAX_QUANTITY);
+    }
+
+    Checks product(CartLine line) {
+        return id("merchant", line.getMerchant()).sku(line.getSku());
+    }
+
+    Checks basket(Basket basket) {
+        id("merchant", basket.getMerchant()).range("the number of items", basket.getItemsCount(), 1, Limits.MAX_LINES);
+        for (Item item : basket.getItemsList()) {
+            sku(item.getSku()).quantity(item.getQuantity());
+        }
+        return this;
+    }
+
+    Checks page(Page page) {
+        return range("after", page.getAfter(), 0, 1L << 53).range("limit", page.getLimit(), 1, Limits.MAX_PAGE);
+    }
+
+    private Checks range(String field, long value, long min, long max) {
+        return value >= min && value <= max ? this : fail(field + " must be from " + min + " to " + max);
+    }
+
+    /**
+     * Row names use the zero byte as a separator, and UTF-8 would turn half a surrogate pair into
+     * "?": either would let two names mean one thing.
+     */
+    private Checks text(String field, String value, int maxBytes) {
+        int bytes = 0;
+        for (int at = 0; at < value.length(); ) {
+            int c = value.codePointAt(at);
+            if (Character.isISOControl(c) || (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
+                return fail(field + " must be text without control characters");
+            }
+            bytes += c < 0x80 ? 1 : c < 0x800 ? 2 : c < 0x10000 ? 3 : 4;
+            at += Character.charCount(c);
+        }
+        return bytes >= 1 && bytes <= maxBytes ? this : fail(field + " must be 1 to " + maxBytes + " bytes long");
+    }
+
+    private Checks fail(String message) {
+        if (fault == null) {
+            fault = message;
+        }
+        return this;
+    }
+}

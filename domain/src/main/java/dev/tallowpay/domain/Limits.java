@@ -1,0 +1,25 @@
+package dev.tallowpay.domain;
+
+/** The sizes of what callers may send. Lengths are in bytes of UTF-8; money is in minor units. */
+public final class Limits {
+    /** The id of a shopper, merchant or operator. */
+    public static final int MAX_ID_BYTES = 128;
+
+    public static final int MAX_SKU_BYTES = 128;
+    public static final int MAX_KEY_BYTES = 255;
+    public static final int MAX_REQUEST_ID_BYTES = 128;
+
+    /** In a basket or a cart. */
+    public static final int MAX_LINES = 100;
+
+    /** Of one line. */
+    public static final long MAX_QUANTITY = 10_000;
+
+    /** A price, total, refund or top-up. The dearest basket, 10^18, still fits a long. */
+    public static final long MAX_AMOUNT = 1_000_000_000_000L;
+
+    public static final int DEFAULT_PAGE = 100;
+    public static final int MAX_PAGE = 500;
+
+    private Limits() {}
+}

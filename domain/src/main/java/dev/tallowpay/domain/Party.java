@@ -1,0 +1,34 @@
+package dev.tallowpay.domain;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of caller. A subject, such as {@code shopper:ann}, is a kind and an id, and owns its data in the store. */
+public enum Party {
+    SHOPPER,
+    MERCHANT,
+    OPERATOR;
+
+    private static final Party[] ALL = values();
+
+    private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
+
+    /** Null if the subject names no kind. */
+    public static @Nullable Party of(String subject) {
+        for (Party party : ALL) {
+            if (subject.startsWith(party.prefix)) {
+                return party;
+            }
+        }
+        return null;
+    }
+
+    public String subject(String id) {
+        return prefix + id;
+    }
+
+    /** The id within a subject of this kind. */
+    public String id(String subject) {
+        return subject.substring(prefix.length());
+    }
+}

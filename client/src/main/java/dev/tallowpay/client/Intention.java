@@ -1,0 +1,162 @@
+package dev.tallowpay.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that a device wants done, however often it has to ask: which gateway is next, with which
+ * headers and when, and what all the attempts amount to. It does no I/O and keeps no clock.
+ *
+ * <p>A transport sends an attempt to {@link #gateway} at {@link #dueAt}, and reports its end with {@link
+ * #answered}, {@link #silent} or {@link #unreachable}. Each of them says whether another attempt is due;
+ * if not, {@link #outcome} is the result. Not thread-safe.
+ */
+public final class Intention {
+    /** How long after an attempt's deadline its answer may still be on the way back. */
+    public static final long LINK_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long SILENCE_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final int MAX_CONNECT_TRIES = 8;
+
+    private final boolean write;
+    private final int gateways;
+    private final long budgetNanos;
+    private final long giveUpAt;
+
+    private int gateway;
+    private int number = 1;
+    private int failedConnects;
+    private long dueAt;
+    private @Nullable String ticket;
+    private Outcome outcome = Outcome.REFUSED;
+
+    /**
+     * @param write whether the request changes anything, so that silence leaves its outcome unknown
+     * @param gateways how many gateways the device knows
+     * @param home the index of the one to try first
+     * @param budgetNanos each attempt's time budget
+     * @param patienceNanos how long from {@code now} the caller will wait for a result
+     */
+    public Intention(boolean write, int gateways, int home, long now, long budgetNanos, long patienceNanos) {
+        this.write = write;
+        this.gateways = gateways;
+        this.gateway = home;
+        this.budgetNanos = budgetNanos;
+        this.dueAt = now;
+        this.giveUpAt = now + patienceNanos;
+    }
+
+    public int gateway() {
+        return gateway;
+    }
+
+    /** When to send the next attempt. A booked one must not be early. */
+    public long dueAt() {
+        return dueAt;
+    }
+
+    /** The {@code Attempt} header. */
+    public int number() {
+        return number;
+    }
+
+    /** The {@code Deadline-Ms} header of an attempt that is sent now. */
+    public long deadlineMillis(long now) {
+        return Math.min(TimeUnit.NANOSECONDS.toMillis(budgetNanos), patienceMillis(now));
+    }
+
+    /** The {@code Patience-Ms} header of an attempt that is sent now. */
+    public long patienceMillis(long now) {
+        return Math.max(1, TimeUnit.NANOSECONDS.toMillis(giveUpAt - now));
+    }
+
+    /** The {@code Retry-Ticket} header, if this attempt is booked. */
+    public @Nullable String ticket() {
+        return ticket;
+    }
+
+    /** How long to wait for the answer to an attempt that is sent now before reporting {@link #silent}. */
+    public long timeoutNanos(long now) {
+        return TimeUnit.MILLISECONDS.toNanos(deadlineMillis(now)) + LINK_ALLOWANCE_NANOS;
+    }
+
+    /**
+     * The attempt got an HTTP answer.
+     *
+     * @param answer as read by {@link Outcome#of}
+     * @param retryAfterMillis the {@code Retry-After-Ms} header, or 0
+     * @param booked the {@code Retry-Ticket} header
+     * @return whether another attempt is due
+     */
+    public boolean answered(Outcome answer, long retryAfterMillis, @Nullable String booked, long now) {
+        fold(answer);
+        if (answer.settled() || booked == null) {
+            return false;
+        }
+        // Only the gateway that made the booking can honour it.
+        return again(now + TimeUnit.MILLISECONDS.toNanos(retryAfterMillis), booked);
+    }
+
+    /**
+     * The attempt was sent, at least in part, and then timed out or lost its connection.
+     *
+     * @param survey what the device has learned of other gateways; {@link Survey#NONE} if it did not look
+     * @return whether another attempt is due
+     */
+    public boolean silent(Survey survey, long now, RandomGenerator random) {
+        fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
+        gateway = survey.refuge() >= 0 ? survey.refuge() : anotherGateway(random);
+        return again(now + (long) (random.nextDouble() * survey.silentShare() * SILENCE_SPREAD_NANOS), null);
+    }
+
+    /**
+     * No connection could be made, so nothing was sent and this was no attempt.
+     *
+     * @return whether to try again, usually at once and elsewhere
+     */
+    public boolean unreachable(long now, RandomGenerator random) {
+        ticket = null;
+        // The first step is random, so that a dead gateway's callers do not all land on its neighbour.
+        gateway = failedConnects == 0 ? anotherGateway(random) : (gateway + 1) % gateways;
+        dueAt = now;
+        if (++failedConnects > Math.min(gateways, MAX_CONNECT_TRIES)) {
+            // Every device is locked out, and they must not all be at the door when it opens.
+            failedConnects = 0;
+            dueAt += (long) (random.nextDouble() * SILENCE_SPREAD_NANOS);
+        }
+        return giveUpAt - dueAt > 0;
+    }
+
+    /** Chooses the gateways to check once this attempt's answer is {@link Survey#OVERDUE_NANOS overdue}. */
+    public Survey survey(RandomGenerator random) {
+        return Survey.of(gateways, gateway, random);
+    }
+
+    /** All the attempts so far, folded into one result. */
+    public Outcome outcome() {
+        return outcome;
+    }
+
+    private void fold(Outcome attempt) {
+        // A refusal speaks for its own attempt only, so it cannot clear an earlier doubt.
+        if (attempt != Outcome.REFUSED) {
+            outcome = attempt;
+        }
+    }
+
+    private boolean again(long at, @Nullable String booked) {
+        if (giveUpAt - at <= 0) {
+            return false;
+        }
+        number++;
+        failedConnects = 0;
+        dueAt = at;
+        ticket = booked;
+        return true;
+    }
+
+    private int anotherGateway(RandomGenerator random) {
+        return gateways == 1 ? 0 : (gateway + 1 + random.nextInt(gateways - 1)) % gateways;
+    }
+}

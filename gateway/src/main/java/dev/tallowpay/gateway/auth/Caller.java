@@ -27,7 +27,7 @@ public record Caller(Kind kind, String subject) {
         }
     }
 
-    /** @throws IllegalArgumentException if the text is not a kind, a colon and a valid id */
+    /** Throws {@link IllegalArgumentException} unless the text is a kind, a colon and a valid id. */
     public static Caller parse(String subject) {
         for (Kind kind : KINDS) {
             if (subject.startsWith(kind.prefix) && Names.valid(subject, kind.prefix.length())) {

@@ -15,8 +15,8 @@ public record GatewaySettings(
         InetSocketAddress address,
         byte[] tokenKey,
         @Nullable SslContext tls,
-        Limits limits) {
+        HttpLimits limits) {
     public GatewaySettings(InetSocketAddress address, byte[] tokenKey, @Nullable SslContext tls) {
-        this(address, tokenKey, tls, Limits.DEFAULT);
+        this(address, tokenKey, tls, HttpLimits.DEFAULT);
     }
 }

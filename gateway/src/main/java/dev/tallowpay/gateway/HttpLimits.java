@@ -11,13 +11,13 @@ import java.time.Duration;
  * @param idle how long a connection may stay open with nothing in progress
  * @param slow how long a caller may take to send one request, or leave answers unread
  */
-public record Limits(int connections, int streams, int bufferedBytes, Duration idle, Duration slow) {
+public record HttpLimits(int connections, int streams, int bufferedBytes, Duration idle, Duration slow) {
     public static final int BODY_BYTES = 32 * 1024;
     public static final int HEADER_BYTES = 8 * 1024;
 
     /** Requests in progress on one HTTP/1.1 connection. Later ones wait in the socket. */
     public static final int PIPELINE = 64;
 
-    public static final Limits DEFAULT =
-            new Limits(16_384, 4_096, 8 << 20, Duration.ofSeconds(120), Duration.ofSeconds(10));
+    public static final HttpLimits DEFAULT =
+            new HttpLimits(16_384, 4_096, 8 << 20, Duration.ofSeconds(120), Duration.ofSeconds(10));
 }

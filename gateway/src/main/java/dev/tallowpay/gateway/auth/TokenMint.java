@@ -1,7 +1,9 @@
 package dev.tallowpay.gateway.auth;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.tallowpay.domain.Requests;
 import java.time.Instant;
 import java.util.Base64;
 import javax.crypto.Mac;
@@ -14,23 +16,29 @@ public final class TokenMint {
 
     private final Mac mac;
 
-    /** @param key the bytes of the cluster's token key file */
+    /** Takes the bytes of the cluster's token key file. */
     public TokenMint(byte[] key) {
         this.mac = Hs256.mac(key);
     }
 
     /**
-     * @param subject {@code shopper:ID}, {@code merchant:ID} or {@code operator:ID}
+     * Signs a token for {@code shopper:ID}, {@code merchant:ID} or {@code operator:ID}.
+     *
      * @throws IllegalArgumentException if no gateway would accept the subject
      */
     public String mint(String subject, Instant expiry) {
-        // A valid subject holds nothing that JSON would have to escape.
-        String claims = "{\"sub\":\"" + Caller.parse(subject).subject() + "\",\"exp\":" + expiry.getEpochSecond() + "}";
-        String signed = HEADER + "." + encode(claims);
-        return signed + "." + BASE64.encodeToString(mac.doFinal(signed.getBytes(US_ASCII)));
+        String fault = Requests.subjectFault(subject);
+        if (fault != null) {
+            throw new IllegalArgumentException(fault);
+        }
+        StringBuilder claims = new StringBuilder("{\"sub\":\"");
+        JsonStringEncoder.getInstance().quoteAsString(subject, claims);
+        claims.append("\",\"exp\":").append(expiry.getEpochSecond()).append('}');
+        String signed = HEADER + "." + encode(claims.toString());
+        return signed + "." + BASE64.encodeToString(mac.doFinal(signed.getBytes(UTF_8)));
     }
 
     private static String encode(String json) {
-        return BASE64.encodeToString(json.getBytes(US_ASCII));
+        return BASE64.encodeToString(json.getBytes(UTF_8));
     }
 }

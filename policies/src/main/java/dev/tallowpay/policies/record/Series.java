@@ -1,0 +1,26 @@
+package dev.tallowpay.policies.record;
+
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.WorkObserver.Work;
+
+/** Numbers the series that a node records. */
+final class Series {
+    private static final int FLOWS = Flow.values().length;
+
+    static final int JUDGED = Work.values().length * FLOWS;
+    static final int LATE = JUDGED + 1;
+    static final int LATE_IN_PAUSE = JUDGED + 2;
+    static final int PAUSES = JUDGED + 3;
+    static final int LIMIT = JUDGED + 4;
+    static final int COUNT = JUDGED + 5;
+
+    private Series() {}
+
+    static int of(Work work, Flow flow) {
+        return work.ordinal() * FLOWS + flow.ordinal();
+    }
+
+    static boolean isLiveHandler(int series) {
+        return series / FLOWS == Work.HANDLER.ordinal() && Flow.values()[series % FLOWS].live();
+    }
+}

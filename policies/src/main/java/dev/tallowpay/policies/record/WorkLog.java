@@ -1,0 +1,152 @@
+package dev.tallowpay.policies.record;
+
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver.Work;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What the nodes of a run recorded, summed by tier. Every array has one element for each 10 ms of the span
+ * that was read. Late starts are counted wherever they lie, also outside that span.
+ */
+public final class WorkLog {
+    public static final long BUCKET_NANOS = 10_000_000;
+    public static final Duration LIMIT_PERIOD = Duration.ofMillis(250);
+
+    private final long start;
+    private final int buckets;
+    private final long[][][] counts = new long[Tier.values().length][Series.COUNT][];
+    private final long[] totals = new long[Series.COUNT];
+    private final Map<String, Long> handledByNode = new HashMap<>();
+    private final List<LateStart> samples = new ArrayList<>();
+
+    private WorkLog(long start, int buckets) {
+        this.start = start;
+        this.buckets = buckets;
+    }
+
+    /**
+     * @param dirs the record folder of each machine
+     * @param start where bucket 0 begins on the harness clock; a multiple of 10 ms keeps the buckets exact
+     */
+    public static WorkLog read(List<Path> dirs, long start, int buckets) throws IOException {
+        WorkLog log = new WorkLog(start, buckets);
+        for (Path dir : dirs.stream().filter(Files::isDirectory).toList()) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, "*" + WorkFile.SUFFIX)) {
+                for (Path file : files) {
+                    log.add(file);
+                }
+            }
+        }
+        log.samples.sort(Comparator.comparingLong(LateStart::at));
+        return log;
+    }
+
+    private void add(Path file) throws IOException {
+        String node = WorkFile.nodeOf(file);
+        Tier tier = Tier.valueOf(node.substring(0, node.indexOf('-')).toUpperCase(Locale.ROOT));
+        long[][] ofTier = counts[tier.ordinal()];
+        long[] handled = {0};
+        WorkFile.Counts sum = (series, at, count) -> {
+            totals[series] += count;
+            long bucket = Math.floorDiv(at - start + BUCKET_NANOS / 2, BUCKET_NANOS);
+            if (bucket >= 0 && bucket < buckets) {
+                if (ofTier[series] == null) {
+                    ofTier[series] = new long[buckets];
+                }
+                ofTier[series][(int) bucket] += count;
+                handled[0] += Series.isLiveHandler(series) ? count : 0;
+            }
+        };
+        WorkFile.read(file, sum, samples::add);
+        handledByNode.merge(node, handled[0], Long::sum);
+    }
+
+    /** Calls of one flow that any node sent to an inner tier, counted as they were written. */
+    public long[] callsTo(Tier tier, Flow flow) {
+        Work work = switch (tier) {
+            case GATEWAY -> throw new IllegalArgumentException("the history counts attempts at the gateway");
+            case PRICING -> Work.CALL_PRICING;
+            case LEDGER -> Work.CALL_LEDGER;
+            case STORE -> Work.CALL_STORE;
+        };
+        return sum(Series.of(work, flow), Tier.values());
+    }
+
+    /** Calls that stand for a caller's attempt: the ones that count towards amplification. */
+    public long[] liveCallsTo(Tier tier) {
+        long[] sum = new long[buckets];
+        Arrays.stream(Flow.values()).filter(Flow::live).forEach(flow -> addTo(sum, callsTo(tier, flow)));
+        return sum;
+    }
+
+    public long[] handlerStarts(Tier tier, Flow flow) {
+        return sum(Series.of(Work.HANDLER, flow), tier);
+    }
+
+    /** Starts after the deadline that nothing excuses. */
+    public long[] lateStarts() {
+        return sum(Series.LATE, Tier.values());
+    }
+
+    /** Each node's concurrency limit, noted in one bucket of every {@link #LIMIT_PERIOD}. */
+    public long[] limitNotes(Tier tier) {
+        return sum(Series.LIMIT, tier);
+    }
+
+    /** Starts that carried a true deadline. If there are none, the check did not run. */
+    public long judgedTotal() {
+        return totals[Series.JUDGED];
+    }
+
+    /** The promise is broken unless this is 0. */
+    public long lateTotal() {
+        return totals[Series.LATE];
+    }
+
+    /** Late starts that were checked in time, in the same turn of a thread that then stood still. */
+    public long lateInPauseTotal() {
+        return totals[Series.LATE_IN_PAUSE];
+    }
+
+    /** The pauses that those starts fell into. */
+    public long pausesTotal() {
+        return totals[Series.PAUSES];
+    }
+
+    /** The first few late starts of each process, excused or not, by time. */
+    public List<LateStart> samples() {
+        return List.copyOf(samples);
+    }
+
+    /** Live calls that each node's handler started, by node name. */
+    public Map<String, Long> handledByNode() {
+        return Map.copyOf(handledByNode);
+    }
+
+    private long[] sum(int series, Tier... tiers) {
+        long[] sum = new long[buckets];
+        for (Tier tier : tiers) {
+            long[] part = counts[tier.ordinal()][series];
+            if (part != null) {
+                addTo(sum, part);
+            }
+        }
+        return sum;
+    }
+
+    private static void addTo(long[] sum, long[] part) {
+        Arrays.setAll(sum, i -> sum[i] + part[i]);
+    }
+}

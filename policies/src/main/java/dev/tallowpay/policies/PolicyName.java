@@ -27,7 +27,7 @@ public enum PolicyName {
         this.description = description;
     }
 
-    /** @throws IllegalArgumentException with the choices in its message */
+    /** Finds a policy by its label, or throws with the choices in the message. */
     public static PolicyName parse(String label) {
         return Arrays.stream(values())
                 .filter(policy -> policy.label().equals(label))

@@ -23,6 +23,8 @@ public final class TraceStamp {
     private TraceStamp() {}
 
     /**
+     * Makes the trace id of one attempt.
+     *
      * @param sentAt when the attempt is written to its socket, on {@code clock}; time on a simulated device
      *     link must already have passed
      * @param budgetNanos how long the caller waits from then

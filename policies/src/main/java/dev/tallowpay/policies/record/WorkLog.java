@@ -37,6 +37,8 @@ public final class WorkLog {
     }
 
     /**
+     * Reads every record in the folders.
+     *
      * @param dirs the record folder of each machine
      * @param start where bucket 0 begins on the harness clock; a multiple of 10 ms keeps the buckets exact
      */

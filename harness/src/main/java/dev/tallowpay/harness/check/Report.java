@@ -1,0 +1,90 @@
+package dev.tallowpay.harness.check;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checker's result, and the content of {@code report.json}. Rates, latencies and CPU are from
+ * the warm period before the first fault, or from the whole run if it has none. Times are seconds
+ * since the run's start.
+ *
+ * @param promises the five promises by name, in the contract's order
+ * @param findings the five promises, then the other checks, then the user's thresholds
+ * @param amplification each tier's worst window; at the gateway, of our own client alone
+ * @param rawGatewayAmplification the worst window of all attempts over all organic requests
+ * @param backgroundCalls calls that stand for no attempt, such as settlement, by flow
+ * @param unknownShare the share of write attempts that were answered {@code unknown} or not at all
+ * @param connections the most real connections that were open at once
+ * @param generatorLagP99Ms how late the generator sent requests
+ * @param generatorCpuUsPerAttempt CPU time of the generator's event loops
+ */
+public record Report(
+        Verdict verdict,
+        List<String> voidCauses,
+        String scenario,
+        String policy,
+        long seed,
+        String replay,
+        long devices,
+        long connections,
+        Map<String, Integer> nodes,
+        Map<String, Status> promises,
+        double offeredPerS,
+        double goodputPerS,
+        @JsonProperty("p50_ms") double p50Ms,
+        @JsonProperty("p99_ms") double p99Ms,
+        @JsonProperty("p999_ms") double p999Ms,
+        @JsonProperty("refusal_p99_ms") double refusalP99Ms,
+        double serverCpuUsPerRequest,
+        Map<String, Double> amplification,
+        double rawGatewayAmplification,
+        Map<String, Long> backgroundCalls,
+        double unknownShare,
+        long requests,
+        long attempts,
+        @JsonProperty("generator_lag_p99_ms") double generatorLagP99Ms,
+        double generatorCpuUsPerAttempt,
+        List<FaultResult> faults,
+        List<Finding> findings,
+        Series series) {
+    public enum Verdict {
+        PASS(0),
+        FAIL(1),
+        VOID(3);
+
+        private final int exitCode;
+
+        Verdict(int exitCode) {
+            this.exitCode = exitCode;
+        }
+
+        public int exitCode() {
+            return exitCode;
+        }
+    }
+
+    /**
+     * What one spell of a fault cost.
+     *
+     * @param endS null if the fault is permanent
+     * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
+     * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
+     * @param refusalP99Ms from the fault's start until recovery
+     * @param timeoutShare the share of attempts in that time that got no answer
+     */
+    public record FaultResult(
+            String id,
+            String kind,
+            List<String> nodes,
+            double startS,
+            @Nullable Double endS,
+            @Nullable Double recoveryS,
+            @Nullable Double checkoutsFinishedShare,
+            long checkouts,
+            @JsonProperty("refusal_p99_ms") double refusalP99Ms,
+            double timeoutShare,
+            @JsonProperty("p99_ms") double p99Ms,
+            @JsonProperty("p999_ms") double p999Ms) {}
+}

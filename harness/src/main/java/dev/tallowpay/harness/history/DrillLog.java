@@ -1,0 +1,46 @@
+package dev.tallowpay.harness.history;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was done to the cluster on one machine. Times are seconds since the run's start.
+ *
+ * @param nodes the whole cluster's size, by tier
+ * @param replay the command that runs the same drill again
+ * @param cpu CPU time of this machine's nodes, about once a second; it never falls, even if one dies
+ * @param voidCauses why the run proves nothing, such as a fault that did not take hold
+ * @param expectsRefusals whether the scenario is about overload or declines; otherwise 99% of the
+ *     checkouts before the first fault must be applied
+ */
+public record DrillLog(
+        String scenario,
+        String policy,
+        Map<String, Integer> nodes,
+        String replay,
+        List<Fault> faults,
+        List<Threshold> thresholds,
+        List<CpuSample> cpu,
+        List<String> voidCauses,
+        boolean expectsRefusals) {
+    /**
+     * One spell of a fault. Spells with the same id that overlap, on any machines, are one spell.
+     *
+     * @param endS when it was undone or the process launched; null if it is permanent
+     * @param silencedGateways the gateways that it froze, killed or cut off from clients, by their
+     *     position in the generator's list
+     * @param delaysClientLink whether it drops, delays or holds traffic between clients and gateways
+     */
+    public record Fault(
+            String id,
+            String kind,
+            List<String> nodes,
+            double startS,
+            @Nullable Double endS,
+            List<Integer> silencedGateways,
+            boolean delaysClientLink) {}
+
+    /** @param cpuS user plus system time so far */
+    public record CpuSample(double atS, double cpuS) {}
+}

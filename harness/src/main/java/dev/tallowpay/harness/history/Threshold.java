@@ -1,0 +1,55 @@
+package dev.tallowpay.harness.history;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A limit of the user's own, on the requests that began in a window of time.
+ *
+ * @param kinds empty for all
+ * @param during a fault's id: only requests that began while it held. For {@link Metric#RECOVERY_S},
+ *     the fault to look at; null means the worst.
+ * @param fromS seconds since the run's start; null for the start
+ * @param toS null for the end of the workload's duration
+ */
+public record Threshold(
+        Metric metric,
+        @Nullable Double min,
+        @Nullable Double max,
+        @Nullable String stream,
+        @Nullable String population,
+        Set<Kind> kinds,
+        @Nullable String during,
+        @Nullable Double fromS,
+        @Nullable Double toS) {
+    public enum Metric {
+        /** Requests whose first attempt got a good answer. */
+        GOOD_SHARE,
+        /** Requests that got a good answer within their caller's patience. */
+        FINISHED_SHARE,
+        /** Writes that were answered {@code applied}. */
+        APPLIED_SHARE,
+        /** Attempts answered {@code refused}. */
+        REFUSED_SHARE,
+        /** Attempts answered {@code unknown}, or not at all. */
+        UNKNOWN_SHARE,
+        GOODPUT_PER_S,
+        ATTEMPTS_PER_REQUEST,
+        /** Of good answers, from their attempt's planned start. */
+        P50_MS,
+        P99_MS,
+        P999_MS,
+        REFUSAL_P99_MS,
+        /** From a request's beginning to its good answer, over all its attempts. */
+        FINISH_P99_S,
+        /** As in the recovery promise. Takes no stream, population, kind or window. */
+        RECOVERY_S
+    }
+
+    public Threshold {
+        kinds = Set.copyOf(kinds);
+        if (min == null && max == null) {
+            throw new IllegalArgumentException("a threshold needs a min or a max");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tallowpay.harness.load;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Requests a second over time: straight lines between points, level before the first and after the
+ * last. Two points at the same time make a step.
+ */
+public record Rate(List<Point> points) {
+    /** @param at time since the run's start */
+    public record Point(Duration at, double perSecond) {
+        public Point {
+            Require.that(perSecond >= 0 && perSecond <= 1e8, "a rate must be between 0 and 100 million a second");
+        }
+    }
+
+    public Rate {
+        points = List.copyOf(points);
+        Require.that(!points.isEmpty(), "a rate needs at least one point");
+        for (int i = 1; i < points.size(); i++) {
+            Require.that(
+                    points.get(i).at().compareTo(points.get(i - 1).at()) >= 0,
+                    "the points of a rate must be in order of time");
+        }
+    }
+
+    public static Rate steady(double perSecond) {
+        return new Rate(List.of(new Point(Duration.ZERO, perSecond)));
+    }
+
+    double perSecondAt(long nanos) {
+        Point before = points.getFirst();
+        if (nanos < before.at().toNanos()) {
+            return before.perSecond();
+        }
+        for (Point point : points) {
+            long to = point.at().toNanos();
+            if (nanos < to) {
+                long from = before.at().toNanos();
+                return before.perSecond() + (point.perSecond() - before.perSecond()) * (nanos - from) / (to - from);
+            }
+            before = point;
+        }
+        return before.perSecond();
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tallowpay.harness.load;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * All the traffic of a run. Rates and counts are for the whole run; each machine takes its share.
+ *
+ * @param duration how long the streams run after the start. They go on for as long as a request
+ *     that began in this time is still being retried, so that no retry is judged against silence.
+ */
+public record Workload(long seed, Duration duration, Market market, List<Stream> streams) {
+    public Workload {
+        streams = List.copyOf(streams);
+        Require.positive("duration", duration);
+        Require.between("the number of streams", streams.size(), 1, 64);
+        Require.that(
+                streams.stream().map(Stream::name).distinct().count() == streams.size(),
+                "two streams have the same name");
+    }
+
+    /** The populations that the streams draw on, in order of first use. */
+    public List<Population> populations() {
+        return streams.stream().map(Stream::population).distinct().toList();
+    }
+}

@@ -10,6 +10,9 @@ public final class Checker {
 
     /** Checks the parts found in the given output folders as one run. */
     public static Report check(List<Path> runFolders) throws IOException {
+        if (runFolders.isEmpty()) {
+            throw new IOException("no folder to check");
+        }
         throw new UnsupportedOperationException();
     }
 }

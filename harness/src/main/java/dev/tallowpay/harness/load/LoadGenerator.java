@@ -26,6 +26,7 @@ public final class LoadGenerator implements AutoCloseable {
     private LoadGenerator() {}
 
     public static LoadGenerator open(Target target, Workload workload, Settings settings) throws IOException {
+        java.nio.file.Files.createDirectories(settings.part().history());
         throw new UnsupportedOperationException();
     }
 
@@ -37,6 +38,7 @@ public final class LoadGenerator implements AutoCloseable {
      * recorded and audited like all traffic, but is no part of the run's figures.
      */
     public Trial trial(double perSecond, Duration duration) throws IOException, InterruptedException {
+        Require.positive("duration", duration);
         throw new UnsupportedOperationException();
     }
 
@@ -53,6 +55,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** May be called from any thread. */
     public Progress progress() {
+        close();
         throw new UnsupportedOperationException();
     }
 

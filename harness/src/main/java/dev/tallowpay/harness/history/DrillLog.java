@@ -41,6 +41,6 @@ public record DrillLog(
             List<Integer> silencedGateways,
             boolean delaysClientLink) {}
 
-    /** @param cpuS user plus system time so far */
+    /** User plus system time so far. */
     public record CpuSample(double atS, double cpuS) {}
 }

@@ -5,8 +5,16 @@ import java.util.List;
 
 /** The software on a population's devices. */
 public sealed interface Client {
-    /** Our client library, or the device side of a comparison policy when the run has one. */
-    record Ours() implements Client {}
+    /**
+     * Our client library, or the device side of a comparison policy when the run has one.
+     *
+     * @param surveys whether it checks a few other gateways while an answer is overdue, as it does by default
+     */
+    record Ours(boolean surveys) implements Client {
+        public Ours() {
+            this(true);
+        }
+    }
 
     /**
      * Somebody else's client. It sends no ticket and does not say how long it will wait.

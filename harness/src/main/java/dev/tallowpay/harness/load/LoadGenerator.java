@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadGenerator implements AutoCloseable {
     /**
+     * What a generator needs besides its workload.
+     *
+     * @param clock the one that this machine's nodes were given
      * @param part where the history goes, and which share of the workload is this machine's
      * @param parts how many machines share the workload
      * @param comparison replaces our client's retry logic; null for the product
      * @param notes told, in a few words, of each slow step
      */
-    public record Settings(Part part, int parts, RetryRule.@Nullable Factory comparison, Consumer<String> notes) {}
+    public record Settings(
+            Part part, int parts, HarnessClock clock, RetryRule.@Nullable Factory comparison, Consumer<String> notes) {}
 
     private LoadGenerator() {}
 

@@ -8,7 +8,7 @@ import java.util.List;
  * last. Two points at the same time make a step.
  */
 public record Rate(List<Point> points) {
-    /** @param at time since the run's start */
+    /** The rate at a time since the run's start. */
     public record Point(Duration at, double perSecond) {
         public Point {
             Require.that(perSecond >= 0 && perSecond <= 1e8, "a rate must be between 0 and 100 million a second");

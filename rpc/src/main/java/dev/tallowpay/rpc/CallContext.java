@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 
 /**
@@ -9,22 +10,28 @@ import dev.tallowpay.overload.Deadline;
  * @param retry whether the device has sent this intention before
  * @param probe whether a caller that sees a stall sent this call to find out if the stall is over
  * @param feedback collects what the tiers below report, to be sent back with the reply
+ * @param claim whose call this is, for fairness; known at the gateway only
  */
-public record CallContext(Flow flow, Deadline deadline, Trace trace, boolean retry, boolean probe, Feedback feedback) {
+public record CallContext(
+        Flow flow, Deadline deadline, Trace trace, boolean retry, boolean probe, Feedback feedback, Claim claim) {
     /** Starts a chain of calls: a first attempt at the gateway, or background work. */
     public static CallContext of(Flow flow, Deadline deadline, Trace trace) {
-        return new CallContext(flow, deadline, trace, false, false, new Feedback());
+        return new CallContext(flow, deadline, trace, false, false, new Feedback(), Claim.ANONYMOUS);
     }
 
     public CallContext withDeadline(Deadline other) {
-        return new CallContext(flow, other, trace, retry, probe, feedback);
+        return new CallContext(flow, other, trace, retry, probe, feedback, claim);
     }
 
     public CallContext asRetry() {
-        return new CallContext(flow, deadline, trace, true, probe, feedback);
+        return new CallContext(flow, deadline, trace, true, probe, feedback, claim);
+    }
+
+    public CallContext withClaim(Claim other) {
+        return new CallContext(flow, deadline, trace, retry, probe, feedback, other);
     }
 
     CallContext asProbe() {
-        return new CallContext(flow, deadline, trace, retry, true, feedback);
+        return new CallContext(flow, deadline, trace, retry, true, feedback, claim);
     }
 }

@@ -1,0 +1,12 @@
+package dev.tallowpay.overload;
+
+/**
+ * Who asks for room in a {@link Gate}, and for how much.
+ *
+ * @param caller a well-mixed hash of whoever sent the call; 0 if that is unknown
+ * @param tenant likewise, of whoever the call is about
+ * @param weight the call's cost, where an ordinary call is 1
+ */
+public record Claim(long caller, long tenant, int weight) {
+    public static final Claim ANONYMOUS = new Claim(0, 0, 1);
+}

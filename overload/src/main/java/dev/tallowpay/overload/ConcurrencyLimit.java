@@ -1,0 +1,19 @@
+package dev.tallowpay.overload;
+
+/** Decides how much work may be in flight. A {@link Gate} enforces it, and calls it under its lock. */
+public interface ConcurrencyLimit {
+    double current();
+
+    /**
+     * A call ended.
+     *
+     * @param queuedNanos the part of the latency spent waiting behind other work
+     */
+    void sample(long now, int weight, long latencyNanos, long queuedNanos);
+
+    /** A call was turned away at the limit. */
+    void reached();
+
+    /** A stall ended. Samples from before it say nothing about now. */
+    void resume(long now);
+}

@@ -1,0 +1,131 @@
+package dev.tallowpay.overload;
+
+/**
+ * Guards one path to a dependency, and tells its two kinds of trouble apart.
+ *
+ * <p>In <em>overload</em> calls complete, late: the limit falls until the queue is short. In a
+ * <em>stall</em> none completes, which says nothing about capacity: the limit is left as it was, all
+ * but a few probes are refused, and the first answer reopens the path. Thread-safe.
+ */
+public final class Gate {
+    private final Clock clock;
+    private final ConcurrencyLimit limit;
+    private final StallDetector stall = new StallDetector();
+    private final FairShare fairShare = new FairShare();
+    private int inFlight;
+    private boolean inStall;
+
+    /** Advances when a stall ends, which writes off the calls that were caught in it. */
+    private int epoch;
+
+    public Gate(ConcurrencyLimit limit, Clock clock) {
+        this.limit = limit;
+        this.clock = clock;
+    }
+
+    /**
+     * Asks to make a call.
+     *
+     * @param probe whether a gate further up sent this call as its probe; it then passes a stall here too
+     */
+    public synchronized Admission enter(Claim claim, boolean probe) {
+        long now = clock.nanos();
+        inStall |= stall.stalled(now);
+        if (inStall) {
+            if (!probe && !stall.probeDue(now)) {
+                return Admission.Refusal.STALLED;
+            }
+        } else if (!fairShare.allows(claim, inFlight, limit.current())) {
+            limit.reached();
+            return Admission.Refusal.UNFAIR;
+        } else if (inFlight >= limit.current()) {
+            limit.reached();
+            // Refused calls count as evidence too, or a full gate with a low limit would never see its stall.
+            stall.turnedAway(now);
+            return Admission.Refusal.OVERLOADED;
+        }
+        stall.sent(now);
+        inFlight += claim.weight();
+        fairShare.add(claim, claim.weight());
+        return new Permit(claim, now, epoch, inStall);
+    }
+
+    public synchronized double limit() {
+        return limit.current();
+    }
+
+    public synchronized int inFlight() {
+        return inFlight;
+    }
+
+    public synchronized boolean stalled() {
+        return inStall;
+    }
+
+    private synchronized void end(Permit permit, boolean alive, long queuedNanos) {
+        if (permit.ended) {
+            return;
+        }
+        permit.ended = true;
+        long now = clock.nanos();
+        if (alive) {
+            stall.progressed();
+            if (inStall) {
+                reopen(now);
+            }
+        }
+        if (permit.epoch != epoch) {
+            return;
+        }
+        inFlight -= permit.claim.weight();
+        fairShare.add(permit.claim, -permit.claim.weight());
+        if (queuedNanos >= 0) {
+            stall.observeLatency(now - permit.startedAt);
+            limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
+        }
+    }
+
+    private void reopen(long now) {
+        inStall = false;
+        epoch++;
+        inFlight = 0;
+        fairShare.clear();
+        limit.resume(now);
+    }
+
+    /** Room for one call. Report how it ended; only the first report counts. */
+    public final class Permit implements Admission {
+        private final Claim claim;
+        private final long startedAt;
+        private final int epoch;
+        private final boolean probe;
+        private boolean ended;
+
+        private Permit(Claim claim, long startedAt, int epoch, boolean probe) {
+            this.claim = claim;
+            this.startedAt = startedAt;
+            this.epoch = epoch;
+            this.probe = probe;
+        }
+
+        /** Whether the path is stalled, and this call was let through to see if it still is. */
+        public boolean probe() {
+            return probe;
+        }
+
+        /** The dependency did the work, after the call had waited this long behind other work. */
+        public void answered(long queuedNanos) {
+            end(this, true, Math.max(0, queuedNanos));
+        }
+
+        /** The dependency is working, but turned this call away. */
+        public void shed() {
+            end(this, true, -1);
+        }
+
+        /** The call timed out, or could not reach the dependency. */
+        public void failed() {
+            end(this, false, -1);
+        }
+    }
+}

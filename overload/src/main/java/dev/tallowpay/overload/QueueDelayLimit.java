@@ -1,0 +1,101 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+
+/**
+ * Holds queueing delay at a target, by Little's law: the work in flight should be the measured
+ * throughput times the sum of service time and target.
+ *
+ * <p>It is told how much of each latency was queueing, so it keeps no latency baseline that could
+ * creep up under load or need probing, and a dependency that gets slower simply earns a higher limit.
+ * It binds only on a standing queue: until then it leaves room to ride out a hiccup.
+ */
+public final class QueueDelayLimit implements ConcurrencyLimit {
+    /** No class of traffic is starved, and there are always samples to learn from. */
+    private static final double FLOOR = 2;
+
+    private static final double CALM_LIMIT = 1024;
+    private static final double HICCUP_NANOS = 250e6;
+    private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
+    private static final int WINDOW_SAMPLES = 4;
+
+    /** Windows in a row over the target that make a standing queue. */
+    private static final int STANDING = 3;
+
+    /** Windows in a row without a refusal after which the queue must be proved standing again. */
+    private static final int CALM = 10;
+
+    private final double targetNanos;
+    private double limit = CALM_LIMIT;
+    private int windowsOverTarget;
+    private int calmWindows = CALM;
+
+    private long windowStart;
+    private int samples;
+    private double weights;
+    private double latencySum;
+    private double queuedSum;
+    private boolean reached;
+
+    public QueueDelayLimit(Duration target, Clock clock) {
+        this.targetNanos = (double) target.toNanos();
+        this.windowStart = clock.nanos();
+    }
+
+    @Override
+    public double current() {
+        return limit;
+    }
+
+    @Override
+    public void reached() {
+        reached = true;
+    }
+
+    @Override
+    public void resume(long now) {
+        windowsOverTarget = 0;
+        startWindow(now);
+    }
+
+    @Override
+    public void sample(long now, int weight, long latencyNanos, long queuedNanos) {
+        samples++;
+        weights += weight;
+        latencySum += (double) weight * latencyNanos;
+        queuedSum += (double) weight * Math.min(queuedNanos, latencyNanos);
+        long elapsed = now - windowStart;
+        // A window shorter than one round trip would react again before the last change had shown.
+        if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / weights) {
+            adjust(weights / elapsed, Math.max(1, latencySum / weights), queuedSum / weights);
+            startWindow(now);
+        }
+    }
+
+    private void adjust(double throughputPerNano, double latency, double queued) {
+        double service = latency - queued;
+        if (queued > targetNanos) {
+            windowsOverTarget++;
+            if (windowsOverTarget >= STANDING || calmWindows < CALM) {
+                limit = Math.max(FLOOR, Math.min(limit, throughputPerNano * (service + targetNanos)));
+                calmWindows = 0;
+            }
+            return;
+        }
+        windowsOverTarget = 0;
+        calmWindows = reached ? 0 : Math.min(CALM, calmWindows + 1);
+        // Near the target, go half of the way: every caller of the bottleneck is growing too.
+        double growth = queued < targetNanos / 4 ? 2 : Math.sqrt((service + targetNanos) / latency);
+        double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + HICCUP_NANOS));
+        limit = reached ? limit * growth : Math.min(limit * growth, Math.max(ceiling, limit * 0.9));
+    }
+
+    private void startWindow(long now) {
+        windowStart = now;
+        samples = 0;
+        weights = 0;
+        latencySum = 0;
+        queuedSum = 0;
+        reached = false;
+    }
+}

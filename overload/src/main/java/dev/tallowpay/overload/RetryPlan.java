@@ -1,0 +1,38 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/**
+ * A device's decision when to send a request again. It needs no memory: a device calls too rarely to
+ * learn anything about the service, so the servers do the pacing.
+ *
+ * <p>Each method returns the nanoseconds to wait, or nothing if the caller should give up.
+ */
+public final class RetryPlan {
+    /**
+     * Requests that got no answer at all return evenly over this span. Ten seconds of silence then come
+     * back as 13% extra traffic, which leaves room for chance under a bound of 20%.
+     */
+    public static final Duration SILENCE_SPAN = Duration.ofSeconds(75);
+
+    /** How long past an attempt's deadline to listen for the answer, which may hold a ticket. */
+    public static final Duration ANSWER_GRACE = Duration.ofMillis(250);
+
+    /** The least patience that an attempt needs to have a chance. */
+    static final long LAST_CALL_NANOS = Duration.ofMillis(100).toNanos();
+
+    private RetryPlan() {}
+
+    /** After an answer with a hint. Without a ticket the budget has no room for this caller. */
+    public static OptionalLong afterHint(boolean booked, long retryAfterNanos, long patienceNanos) {
+        return booked && retryAfterNanos < patienceNanos ? OptionalLong.of(retryAfterNanos) : OptionalLong.empty();
+    }
+
+    /** After a timeout or a reset, when no server had the chance to book a return. */
+    public static OptionalLong afterSilence(long patienceNanos, RandomGenerator random) {
+        long wait = random.nextLong(SILENCE_SPAN.toNanos());
+        return wait + LAST_CALL_NANOS <= patienceNanos ? OptionalLong.of(wait) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+
+/**
+ * Notices that calls go out and none comes back. It remembers nothing: the first sign of life ends
+ * the stall, however long it was.
+ */
+final class StallDetector {
+    private static final long PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** Fewer calls than this prove nothing, and cost nothing. */
+    private static final int EVIDENCE = 8;
+
+    private int unanswered;
+    private long unansweredSince;
+    private long lastSent;
+    private long usualLatencyNanos;
+
+    void sent(long now) {
+        turnedAway(now);
+        lastSent = now;
+    }
+
+    void turnedAway(long now) {
+        if (unanswered == 0) {
+            unansweredSince = now;
+        }
+        unanswered = Math.min(EVIDENCE, unanswered + 1);
+    }
+
+    void progressed() {
+        unanswered = 0;
+    }
+
+    /** Teaches the detector how long this dependency takes when it is well. */
+    void observeLatency(long nanos) {
+        usualLatencyNanos += (nanos - usualLatencyNanos) / 16;
+    }
+
+    boolean stalled(long now) {
+        return unanswered >= EVIDENCE && now - unansweredSince > Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
+    }
+
+    /** Probes go by the clock, so a lost one is followed by another. */
+    boolean probeDue(long now) {
+        return now - lastSent >= PROBE_INTERVAL_NANOS;
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tallowpay.overload;
+
+/** A token bucket that time fills: the small allowance that keeps a quiet service usable. Not thread-safe. */
+public final class Trickle {
+    private final double perNano;
+    private final double depth;
+    private double tokens;
+    private long filledAt;
+
+    public Trickle(double perSecond, double depth, long now) {
+        this.perNano = perSecond / 1e9;
+        this.depth = depth;
+        this.tokens = depth;
+        this.filledAt = now;
+    }
+
+    public boolean tryTake(long now) {
+        tokens = Math.min(depth, tokens + (now - filledAt) * perNano);
+        filledAt = now;
+        if (tokens < 1) {
+            return false;
+        }
+        tokens--;
+        return true;
+    }
+}

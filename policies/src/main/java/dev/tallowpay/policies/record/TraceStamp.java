@@ -15,6 +15,7 @@ public final class TraceStamp {
     static final int MACHINES = 256;
 
     private static final long TAG = 0x7;
+    private static final long UNCOUNTED = TAG << 60;
     private static final long MICROS_MASK = (1L << 52) - 1;
     private static final long SERIAL_MASK = (1L << 48) - 1;
     private static final long MAX_BUDGET_MILLIS = 0xffff;
@@ -36,6 +37,15 @@ public final class TraceStamp {
         return new Trace(
                 TAG << 60 | machine << 52 | (sentAt + budgetNanos) / 1_000,
                 budgetMillis << 48 | (serial & SERIAL_MASK));
+    }
+
+    /** The trace id of the harness's own traffic (preloading, probes, the audit), which is not recorded. */
+    public static Trace uncounted(long serial) {
+        return new Trace(UNCOUNTED, serial);
+    }
+
+    static boolean isUncounted(Trace trace) {
+        return trace.high() == UNCOUNTED;
     }
 
     /** Tells a stamp from a random id, such as a gateway makes for a request without one. */

@@ -52,6 +52,9 @@ public final class WorkRecorder implements WorkObserver {
             gapEnd = now;
         }
         lastStart = now;
+        if (TraceStamp.isUncounted(context.trace())) {
+            return;
+        }
         file.add(Series.of(work, context.flow()), now, 1);
         if (TraceStamp.isStamp(context.trace(), now)) {
             judge(work, context.trace(), clock.fromMonotonic(checkedAt), now);

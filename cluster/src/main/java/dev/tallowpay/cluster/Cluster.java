@@ -1,0 +1,198 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.rpc.Tier;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A cluster's folder, and the node processes that run from it on this machine. All state is in the folder, so
+ * any number of threads and commands may use one cluster. Methods throw {@link InputException} for a
+ * mistake of the user's and {@link ClusterException} for anything else.
+ */
+public final class Cluster {
+    private final Folder folder;
+    private final Topology topology;
+    private final Function<Slot, Launch> launches;
+    private final Optional<String> host;
+    private final Processes processes;
+    private volatile Layout layout;
+
+    private Cluster(Folder folder, Topology topology, Function<Slot, Launch> launches, Optional<String> host) {
+        this.folder = folder;
+        this.topology = topology;
+        this.launches = launches;
+        this.host = host;
+        this.processes = new Processes(folder);
+        this.layout = new Layout(topology, folder.basePort());
+    }
+
+    /** Makes the folder and its secrets, or applies a changed topology to a stopped cluster. Starts nothing. */
+    public static Cluster init(Path dir, Topology topology) {
+        Setup.apply(new Folder(dir), topology);
+        return open(dir);
+    }
+
+    public static boolean exists(Path dir) {
+        return new Folder(dir).initialised();
+    }
+
+    public static Cluster open(Path dir) {
+        Folder folder = new Folder(dir);
+        if (!folder.initialised()) {
+            throw new InputException(dir + " holds no cluster; make one with 'up' or 'init'");
+        }
+        return new Cluster(folder, folder.topology(), slot -> Launch.PRODUCTION, folder.host());
+    }
+
+    /** The same cluster, with nodes launched as the function says each time one is started. */
+    public Cluster launching(Function<Slot, Launch> launches) {
+        return new Cluster(folder, topology, launches, host);
+    }
+
+    /** The same cluster, as seen by one of its machines. Without this, every host is taken to be this machine. */
+    public Cluster onHost(String name) {
+        List<String> names = topology.hosts().stream().map(Host::name).toList();
+        if (!names.contains(name)) {
+            throw new InputException("no host '" + name + "' in the topology; it has " + String.join(", ", names));
+        }
+        return new Cluster(folder, topology, launches, Optional.of(name));
+    }
+
+    public Path dir() {
+        return folder.dir();
+    }
+
+    public Topology topology() {
+        return topology;
+    }
+
+    /** Every slot on every host, spares included. */
+    public List<Slot> slots() {
+        return layout.slots();
+    }
+
+    public List<Slot> slots(Tier tier) {
+        return slots().stream().filter(slot -> slot.tier() == tier).toList();
+    }
+
+    /** The slots whose processes run on this machine. */
+    public List<Slot> localSlots() {
+        return slots().stream()
+                .filter(slot -> host.map(slot.host().name()::equals).orElse(true))
+                .toList();
+    }
+
+    public Slot slot(String name) {
+        return slots().stream()
+                .filter(slot -> slot.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new InputException("no node '" + name + "' in " + dir()));
+    }
+
+    /** Everything that a store node persists. */
+    public Path dataDir(Slot slot) {
+        return folder.dataDir(slot);
+    }
+
+    public Path logFile(Slot slot) {
+        return folder.log(slot);
+    }
+
+    /** The bytes that sign bearer tokens. */
+    public byte[] tokenKey() {
+        return folder.read(folder.tokenKey());
+    }
+
+    /** The certificate of the cluster's own authority, in PEM, for clients of a cluster with TLS. */
+    public Path authorityFile() {
+        return folder.authority().certificate();
+    }
+
+    /** A client context that trusts this cluster's gateways, under any name, and no other server. */
+    public SSLContext clientTls() {
+        return PinnedTrust.of(folder.gatewayIdentity(topology).certificate());
+    }
+
+    /** The node's process, if it exists, frozen or not. Never a stranger that was given the same pid. */
+    public OptionalLong pid(Slot slot) {
+        return processes.pid(slot);
+    }
+
+    /** Launches this machine's stopped nodes, spares aside, and returns when every shard takes writes. */
+    public void up() {
+        try (Ports.Lease lease = folder.locked(this::claimPorts)) {
+            start(localSlots().stream().filter(slot -> !slot.spare()).toList());
+            awaitReady(Duration.ofMinutes(3));
+        }
+    }
+
+    /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
+    public void start(Collection<Slot> slots) {
+        List<Slot> local = localSlots();
+        for (Slot slot : slots) {
+            if (!local.contains(slot)) {
+                throw new InputException(
+                        slot.name() + " belongs on host " + slot.host().name() + "; start it there");
+            }
+        }
+        folder.locked(() -> {
+            host.ifPresent(folder::setHost);
+            NodeConfigs.write(folder, topology, layout, slots);
+            JvmCommand command = new JvmCommand(folder, topology);
+            slots.parallelStream()
+                    .filter(slot -> pid(slot).isEmpty())
+                    .forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
+            Manifest.write(folder, slots(), processes);
+            return slots;
+        });
+    }
+
+    /** Returns when this machine's nodes, spares aside, are ready and every shard takes writes. */
+    public void awaitReady(Duration limit) {
+        new Readiness(this).await(limit);
+    }
+
+    /** Drains and stops these nodes, callers first, and kills any that take too long. */
+    public void stop(Collection<Slot> slots) {
+        for (Tier tier : Tier.values()) {
+            processes.terminate(
+                    slots.stream().filter(slot -> slot.tier() == tier).toList());
+        }
+    }
+
+    /** Sends SIGKILL, and returns when the processes are gone. */
+    public void kill(Collection<Slot> slots) {
+        processes.kill(slots);
+    }
+
+    /** Drains and stops every node on this machine. */
+    public void down() {
+        stop(slots());
+    }
+
+    /** Asks this machine's nodes how they are. A frozen node delays the answer by a second. */
+    public List<NodeStatus> status() {
+        return status(localSlots());
+    }
+
+    public List<NodeStatus> status(Collection<Slot> slots) {
+        return AdminClient.status(slots, this::pid);
+    }
+
+    /** A stopped cluster moves to other ports if its own have been taken and the topology does not fix them. */
+    private Ports.Lease claimPorts() {
+        int basePort = folder.basePort();
+        boolean pinned = topology.basePort().isPresent() || processes.anyRunning();
+        Ports.Lease lease =
+                pinned ? new Ports.Lease(basePort, List.of()) : Ports.lease(Layout.portCount(topology), basePort);
+        folder.setBasePort(lease.basePort());
+        layout = new Layout(topology, lease.basePort());
+        return lease;
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tallowpay.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.node.KeyFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The files of a cluster's folder: where each is, and how it is written. */
+record Folder(Path dir) {
+    /** File locks belong to the process, so its threads must take turns before they ask for one. */
+    private static final Object THREADS = new Object();
+
+    Folder {
+        dir = dir.toAbsolutePath().normalize();
+    }
+
+    Path topologyFile() {
+        return dir.resolve("topology.yaml");
+    }
+
+    Path manifest() {
+        return dir.resolve("cluster.json");
+    }
+
+    Path tokenKey() {
+        return dir.resolve("token.key");
+    }
+
+    Path linkSecret() {
+        return dir.resolve("link.key");
+    }
+
+    /** The number of shards that the data was written with, kept apart from the topology, which users edit. */
+    Path shardsFile() {
+        return dir.resolve("shards");
+    }
+
+    KeyFiles authority() {
+        return keyFiles("ca");
+    }
+
+    KeyFiles linkIdentity() {
+        return keyFiles("node");
+    }
+
+    KeyFiles gatewayIdentity(Topology topology) {
+        return Objects.requireNonNullElse(topology.gatewayCertificate(), keyFiles("gateway"));
+    }
+
+    Path dataDir(Slot slot) {
+        return dir.resolve(slot.name());
+    }
+
+    Path log(Slot slot) {
+        return dir.resolve("logs", slot.name() + ".log");
+    }
+
+    /** What belongs to one machine and can be made again: pids, ports and the nodes' configuration. */
+    Path run(String name) {
+        return dir.resolve("run", name);
+    }
+
+    boolean initialised() {
+        return Files.exists(topologyFile());
+    }
+
+    Topology topology() {
+        return Topology.load(topologyFile().toString());
+    }
+
+    /** The first port, or 0 if none has been chosen. */
+    int basePort() {
+        return text(run("base-port")).map(Integer::parseInt).orElse(0);
+    }
+
+    void setBasePort(int port) {
+        write(run("base-port"), port + "\n");
+    }
+
+    /** The host that this machine last started nodes as. */
+    Optional<String> host() {
+        return text(run("host"));
+    }
+
+    void setHost(String name) {
+        write(run("host"), name + "\n");
+    }
+
+    /** Runs the action while no other thread or command changes this folder. */
+    <T> T locked(Supplier<T> action) {
+        synchronized (THREADS) {
+            try {
+                Files.createDirectories(dir.resolve("run"));
+                Files.createDirectories(dir.resolve("logs"));
+                try (FileChannel lock =
+                        FileChannel.open(run("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                    lock.lock();
+                    return action.get();
+                }
+            } catch (IOException e) {
+                throw new ClusterException("cannot use " + dir, e);
+            }
+        }
+    }
+
+    byte[] read(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + file, e);
+        }
+    }
+
+    Optional<String> text(Path file) {
+        return Files.exists(file)
+                ? Optional.of(new String(read(file), UTF_8).strip()).filter(text -> !text.isEmpty())
+                : Optional.empty();
+    }
+
+    /** Replaces a file in one step. Only its owner can read it, as with every file written here. */
+    void write(Path file, String text) {
+        replace(file, text, false);
+    }
+
+    /** The same for a file that must outlast a power cut. */
+    void writeDurably(Path file, String text) {
+        replace(file, text, true);
+    }
+
+    private static void replace(Path file, String text, boolean durably) {
+        Path parent = file.resolveSibling(".");
+        try {
+            Files.createDirectories(parent.normalize());
+            Path draft = Files.writeString(Files.createTempFile(parent, ".", ".draft"), text);
+            if (durably) {
+                sync(draft);
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            if (durably) {
+                sync(parent);
+            }
+        } catch (IOException e) {
+            throw new ClusterException("cannot write " + file, e);
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private KeyFiles keyFiles(String name) {
+        return new KeyFiles(dir.resolve("tls", name + ".pem"), dir.resolve("tls", name + ".key"));
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tallowpay.cluster;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The command line of a node's JVM. journal/jvm-footprint.md has the measurements behind the flags. */
+public final class JvmCommand {
+    /** Set by the launcher script to the folder that holds the jars, native libraries and AOT cache. */
+    private static final String LIB_PROPERTY = "tallowpay.lib";
+
+    private static final List<String> FLAGS = List.of(
+            // One loop does the work, so a parallel or concurrent collector would only add threads and barriers.
+            "-XX:+UseSerialGC",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:+UseCompactObjectHeaders",
+            "-Xss512k",
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    private final Folder folder;
+    private final Topology topology;
+    private final List<String> common = new ArrayList<>(FLAGS);
+
+    JvmCommand(Folder folder, Topology topology) {
+        this.folder = folder;
+        this.topology = topology;
+        Optional.ofNullable(System.getProperty(LIB_PROPERTY)).map(Path::of).ifPresent(lib -> {
+            common.add("-Djava.library.path=" + lib.resolve("native"));
+            Path cache = lib.resolve("node.aot");
+            if (Files.exists(cache)) {
+                common.add("-XX:AOTCache=" + cache);
+            }
+        });
+        // A node runs in the cluster's folder, where relative entries would mean something else.
+        common.add("-cp");
+        common.add(Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator)));
+    }
+
+    ProcessBuilder of(Slot slot, Launch launch) {
+        TierPlan plan = topology.tier(slot.tier());
+        List<String> words = new ArrayList<>(launch.prefix());
+        if (!plan.cpus().isEmpty()) {
+            words.addAll(List.of(
+                    "taskset", "-c", plan.cpus().stream().map(String::valueOf).collect(Collectors.joining(","))));
+        }
+        words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        words.addAll(common);
+        // Untouched heap costs no memory, so only the young generation, which is all touched, is kept small.
+        words.addAll(List.of(
+                "-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m", "-Xmn" + plan.heapMib() / 8 + "m"));
+        words.addAll(launch.jvmFlags());
+        words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));
+        ProcessBuilder command = new ProcessBuilder(words);
+        // glibc otherwise gives each thread an arena, and each arena keeps what was freed in it.
+        command.environment().put("MALLOC_ARENA_MAX", "2");
+        command.environment().putAll(launch.environment());
+        return command;
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.node.Main;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How to start one node's process.
+ *
+ * @param mainClass a class whose {@code main} calls {@link dev.tallowpay.node.Launcher#run}
+ * @param jvmFlags added after the standard ones, so that they win
+ * @param prefix a command that is put before {@code java}; it must exec it, so that the pid stays the node's
+ */
+public record Launch(String mainClass, List<String> jvmFlags, Map<String, String> environment, List<String> prefix) {
+    public static final Launch PRODUCTION = new Launch(Main.class.getName(), List.of(), Map.of(), List.of());
+}

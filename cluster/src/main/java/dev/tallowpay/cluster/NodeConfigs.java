@@ -1,0 +1,54 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.node.NodeConfig;
+import dev.tallowpay.node.RosterFile;
+import dev.tallowpay.rpc.Peer;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+
+/** Turns a topology into the files that nodes start from, so that a node needs no YAML parser and no layout rules. */
+final class NodeConfigs {
+    private NodeConfigs() {}
+
+    static Path file(Folder folder, Slot slot) {
+        return folder.run(slot.name() + ".properties");
+    }
+
+    static void write(Folder folder, Topology topology, Layout layout, Collection<Slot> slots) {
+        Path roster = folder.run("roster");
+        List<Peer> peers = layout.slots().stream()
+                .map(slot -> new Peer(
+                        slot.tier(),
+                        slot.index(),
+                        InetSocketAddress.createUnresolved(slot.host().address(), slot.linkPort())))
+                .toList();
+        folder.write(roster, RosterFile.format(peers));
+        for (Slot slot : slots) {
+            TierPlan plan = topology.tier(slot.tier());
+            URI api = slot.publicUrl();
+            NodeConfig config = new NodeConfig(
+                    slot.tier(),
+                    slot.index(),
+                    roster,
+                    slot.adminUrl().getPort(),
+                    topology.publicAdmin(),
+                    api == null ? 0 : api.getPort(),
+                    folder.dataDir(slot),
+                    folder.linkSecret(),
+                    folder.tokenKey(),
+                    plan.retryShare(),
+                    plan.turnPause(),
+                    topology.openingCredit(),
+                    topology.tls()
+                            ? new NodeConfig.Tls(
+                                    folder.authority().certificate(),
+                                    folder.linkIdentity(),
+                                    folder.gatewayIdentity(topology))
+                            : null);
+            folder.write(file(folder, slot), config.format());
+        }
+    }
+}

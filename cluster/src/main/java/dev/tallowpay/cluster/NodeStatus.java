@@ -1,0 +1,26 @@
+package dev.tallowpay.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.OptionalLong;
+
+/**
+ * What a node said of itself when asked.
+ *
+ * @param facts its admin port's {@code /status} document; empty if it did not answer
+ */
+public record NodeStatus(Slot slot, OptionalLong pid, State state, JsonNode facts) {
+    public enum State {
+        /** No process. */
+        DOWN,
+        /** A process that does not answer: just launched, frozen or starved. */
+        SILENT,
+        STARTING,
+        READY,
+        DRAINING
+    }
+
+    /** Whether this is a store replica that leads its group. */
+    public boolean leader() {
+        return facts.path("role").asText().equals("leader");
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tallowpay.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/** Launches and signals a folder's node processes, and keeps a pid file for each. */
+final class Processes {
+    /** Longer than a node allows itself for draining. */
+    private static final Duration DRAIN_LIMIT = Duration.ofSeconds(40);
+
+    private static final Duration KILL_LIMIT = Duration.ofSeconds(60);
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final String SUFFIX = ".pid";
+
+    private final Folder folder;
+
+    Processes(Folder folder) {
+        this.folder = folder;
+    }
+
+    OptionalLong pid(Slot slot) {
+        return running(pidFile(slot)).stream().mapToLong(ProcessId::pid).findAny();
+    }
+
+    boolean anyRunning() {
+        try (Stream<Path> files = Files.list(folder.run(""))) {
+            return files.anyMatch(
+                    file -> file.toString().endsWith(SUFFIX) && running(file).isPresent());
+        } catch (IOException e) {
+            throw new ClusterException("cannot list " + folder.run(""), e);
+        }
+    }
+
+    void launch(Slot slot, ProcessBuilder command) {
+        // In a session of its own, a node hears nothing of the terminal's Ctrl-C or hang-up.
+        command.command().addFirst("setsid");
+        command.directory(folder.dir().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(folder.log(slot).toFile()))
+                .redirectErrorStream(true);
+        try {
+            ProcessId.of(command.start().pid()).ifPresent(id -> folder.write(pidFile(slot), id.format()));
+        } catch (IOException e) {
+            throw new ClusterException("cannot launch " + slot.name(), e);
+        }
+    }
+
+    void terminate(Collection<Slot> slots) {
+        List<ProcessId> targets = running(slots);
+        targets.forEach(target -> target.handle().ifPresent(ProcessHandle::destroy));
+        if (!awaitExit(targets, DRAIN_LIMIT)) {
+            killAll(targets);
+        }
+    }
+
+    void kill(Collection<Slot> slots) {
+        killAll(running(slots));
+    }
+
+    private static void killAll(List<ProcessId> targets) {
+        targets.forEach(target -> target.handle().ifPresent(ProcessHandle::destroyForcibly));
+        if (!awaitExit(targets, KILL_LIMIT)) {
+            throw new ClusterException("these processes could not be killed: "
+                    + targets.stream()
+                            .filter(ProcessId::alive)
+                            .map(ProcessId::pid)
+                            .toList());
+        }
+    }
+
+    private static boolean awaitExit(List<ProcessId> targets, Duration limit) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        for (ProcessId target : targets) {
+            while (target.alive()) {
+                if (System.nanoTime() - deadline > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
+        return true;
+    }
+
+    private List<ProcessId> running(Collection<Slot> slots) {
+        return slots.stream().flatMap(slot -> running(pidFile(slot)).stream()).toList();
+    }
+
+    private Optional<ProcessId> running(Path pidFile) {
+        return folder.text(pidFile).flatMap(ProcessId::parse).filter(ProcessId::alive);
+    }
+
+    private Path pidFile(Slot slot) {
+        return folder.run(slot.name() + SUFFIX);
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tallowpay.cluster;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A tier's size and the settings of its nodes.
+ *
+ * @param nodes how many nodes {@code up} starts
+ * @param spare further slots, which peers know of but which run only when started by name
+ * @param retryShare retries that the tier takes for each first attempt
+ * @param turnPause how long a busy loop rests between turns, so that the next turn finds a batch
+ * @param cpus the CPUs that the tier's nodes are confined to, or empty for all
+ */
+public record TierPlan(int nodes, int spare, int heapMib, double retryShare, Duration turnPause, List<Integer> cpus) {
+    /** One retry in six first attempts keeps a tier under 1.2 times organic traffic, with room for bursts. */
+    public static final double MAX_RETRY_SHARE = 1.0 / 6;
+
+    public int slots() {
+        return nodes + spare;
+    }
+
+    public TierPlan withNodes(int nodes, int spare) {
+        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus);
+    }
+
+    public TierPlan withRetryShare(double retryShare) {
+        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a cluster is made of: the contents of a topology file.
+ *
+ * @param basePort the first of the cluster's ports; if absent, free ports are found
+ * @param tls whether gateways serve HTTPS and nodes speak mutual TLS
+ * @param publicAdmin whether admin ports listen on the host's address in place of loopback
+ * @param gatewayCertificate the user's own, in place of one from the cluster's authority
+ */
+public record Topology(
+        String name,
+        Map<Tier, TierPlan> tiers,
+        long openingCredit,
+        List<Host> hosts,
+        OptionalInt basePort,
+        boolean tls,
+        boolean publicAdmin,
+        @Nullable KeyFiles gatewayCertificate) {
+
+    public static final List<String> SHIPPED = List.of("tiny", "small", "compact", "tallowpay", "thousand");
+
+    /** Reads a shipped topology by its name, or else a file. */
+    public static Topology load(String nameOrFile) {
+        return TopologyReader.load(nameOrFile, Runtime.getRuntime().availableProcessors());
+    }
+
+    public TierPlan tier(Tier tier) {
+        return Objects.requireNonNull(tiers.get(tier));
+    }
+
+    public int shards() {
+        return tier(Tier.STORE).nodes() / Roster.REPLICAS;
+    }
+
+    public Topology withTier(Tier tier, TierPlan plan) {
+        Map<Tier, TierPlan> changed = new EnumMap<>(tiers);
+        changed.put(tier, plan);
+        return new Topology(name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
+    }
+
+    public Topology withOpeningCredit(long credit) {
+        return new Topology(name, tiers, credit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
+    }
+
+    /** Gives each slot a loopback address of its own, so that a packet filter can tell the nodes apart. */
+    public Topology withAddressPerNode() {
+        List<Host> own = new ArrayList<>();
+        for (Tier tier : Tier.values()) {
+            for (int index = 0; index < tier(tier).slots(); index++) {
+                String address = "127.%d.%d.%d".formatted(1 + tier.ordinal(), index / 250, 1 + index % 250);
+                own.add(new Host(tier.label() + "-" + index, address, Set.of(tier)));
+            }
+        }
+        return new Topology(name, tiers, openingCredit, own, basePort, tls, publicAdmin, gatewayCertificate);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.cluster.yaml.Yaml;
+import dev.tallowpay.cluster.yaml.YamlMap;
+import dev.tallowpay.cluster.yaml.YamlValue;
+import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Reads and checks a topology file. docs/operations.md describes its keys. */
+final class TopologyReader {
+    private static final int MAX_NODES = 2_000;
+    private static final long MAX_OPENING_CREDIT = 1_000_000_000_000L;
+    private static final int DEFAULT_HEAP_MIB = 512;
+    private static final Duration MAX_TURN_PAUSE = Duration.ofMillis(20);
+    private static final Pattern CPU_RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
+    private static final Pattern DNS_NAME =
+            Pattern.compile("(?i)(?=.{1,253}$)([a-z0-9]([a-z0-9-]*[a-z0-9])?\\.)*[a-z]([a-z0-9-]*[a-z0-9])?");
+
+    private TopologyReader() {}
+
+    static Topology load(String nameOrFile, int cores) {
+        if (Topology.SHIPPED.contains(nameOrFile)) {
+            String file = nameOrFile + ".yaml";
+            try (InputStream in = TopologyReader.class.getResourceAsStream("/topologies/" + file)) {
+                return read(Yaml.read(file, Objects.requireNonNull(in)), Path.of(file), cores);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        Path file = Path.of(nameOrFile);
+        if (!Files.exists(file)) {
+            throw new InputException("topology '" + nameOrFile + "' is neither a file nor one of "
+                    + String.join(", ", Topology.SHIPPED));
+        }
+        return read(Yaml.read(file), file, cores);
+    }
+
+    private static Topology read(YamlValue document, Path file, int cores) {
+        YamlMap root = document.asMap(
+                "name",
+                "opening_credit",
+                "gateway",
+                "pricing",
+                "ledger",
+                "store",
+                "hosts",
+                "base_port",
+                "tls",
+                "public_admin",
+                "gateway_certificate");
+        List<Host> hosts = root.optional("hosts").map(TopologyReader::hosts).orElse(List.of(Host.LOCAL));
+        boolean loopback = hosts.stream().allMatch(Host::isLoopback);
+        Map<Tier, TierPlan> tiers = new EnumMap<>(Tier.class);
+        for (Tier tier : Tier.values()) {
+            tiers.put(tier, tierPlan(tier, root.required(tier.label()), cores * hosts.size()));
+        }
+        Topology topology = new Topology(
+                root.optional("name")
+                        .map(YamlValue::asString)
+                        .orElse(String.valueOf(file.getFileName()).replaceFirst("\\.ya?ml$", "")),
+                tiers,
+                root.optional("opening_credit")
+                        .map(value -> value.asLong(0, MAX_OPENING_CREDIT))
+                        .orElse(0L),
+                hosts,
+                root.optional("base_port")
+                        .map(value -> OptionalInt.of(value.asInt(1024, 65_535)))
+                        .orElse(OptionalInt.empty()),
+                root.optional("tls").map(YamlValue::asBoolean).orElse(!loopback || root.has("gateway_certificate")),
+                root.optional("public_admin").map(YamlValue::asBoolean).orElse(false),
+                root.optional("gateway_certificate")
+                        .map(value -> keyFiles(value, file))
+                        .orElse(null));
+        if (!loopback && topology.basePort().isEmpty()) {
+            throw root.required("hosts")
+                    .error("hosts with addresses of their own need a base_port that all of them agree on");
+        }
+        if (topology.basePort().orElse(0) + Layout.portCount(topology) > 65_536) {
+            throw root.required("base_port")
+                    .error("leaves no room for this topology's " + Layout.portCount(topology) + " ports");
+        }
+        if (!topology.tls() && topology.gatewayCertificate() != null) {
+            throw root.required("tls").error("is false, but there is a gateway_certificate");
+        }
+        return topology;
+    }
+
+    private static TierPlan tierPlan(Tier tier, YamlValue value, int cores) {
+        if (!value.isMap()) {
+            return new TierPlan(
+                    nodes(tier, value), 0, DEFAULT_HEAP_MIB, TierPlan.MAX_RETRY_SHARE, Duration.ZERO, List.of());
+        }
+        YamlMap plan = value.asMap("nodes", "nodes_per_core", "spare", "heap_mib", "retry_share", "turn_pause", "cpus");
+        if (plan.has("nodes") == plan.has("nodes_per_core")) {
+            throw plan.error("needs exactly one of nodes and nodes_per_core");
+        }
+        if (tier == Tier.STORE && plan.has("spare")) {
+            throw plan.required("spare").error("the store has no spare slots: its groups are fixed");
+        }
+        return new TierPlan(
+                plan.optional("nodes_per_core")
+                        .map(share -> nodesForCores(tier, share, cores))
+                        .orElseGet(() -> nodes(tier, plan.required("nodes"))),
+                plan.optional("spare").map(spare -> spare.asInt(0, MAX_NODES)).orElse(0),
+                plan.optional("heap_mib").map(heap -> heap.asInt(32, 31_000)).orElse(DEFAULT_HEAP_MIB),
+                plan.optional("retry_share").map(TopologyReader::retryShare).orElse(TierPlan.MAX_RETRY_SHARE),
+                plan.optional("turn_pause").map(TopologyReader::turnPause).orElse(Duration.ZERO),
+                plan.optional("cpus").map(TopologyReader::cpus).orElse(List.of()));
+    }
+
+    private static int nodes(Tier tier, YamlValue value) {
+        int nodes = value.asInt(1, MAX_NODES);
+        if (tier == Tier.STORE && nodes % Roster.REPLICAS != 0) {
+            throw value.error("store nodes come in groups of 3, and " + nodes + " is not a multiple of 3");
+        }
+        return nodes;
+    }
+
+    private static int nodesForCores(Tier tier, YamlValue share, int cores) {
+        int step = tier == Tier.STORE ? Roster.REPLICAS : 1;
+        return step * Math.clamp(Math.round(share.asDouble(0, 32) * cores / step), 1, MAX_NODES / step);
+    }
+
+    private static double retryShare(YamlValue value) {
+        double share = value.asDouble(0, 1);
+        if (share > TierPlan.MAX_RETRY_SHARE) {
+            throw value.error("may be at most 1/6 (0.166), or attempts could pass 1.2 times organic traffic");
+        }
+        return share;
+    }
+
+    private static Duration turnPause(YamlValue value) {
+        Duration pause = value.asDuration();
+        if (pause.compareTo(MAX_TURN_PAUSE) > 0) {
+            throw value.error("may be at most " + MAX_TURN_PAUSE.toMillis() + "ms");
+        }
+        return pause;
+    }
+
+    private static List<Integer> cpus(YamlValue value) {
+        List<Integer> cpus = new ArrayList<>();
+        for (String part : value.asString().split(",", -1)) {
+            Matcher range = CPU_RANGE.matcher(part.strip());
+            int first = range.matches() ? Integer.parseInt(range.group(1)) : -1;
+            int last = first >= 0 && range.group(2) != null ? Integer.parseInt(range.group(2)) : first;
+            if (first < 0 || last < first) {
+                throw value.error("expected CPUs such as \"0-7,16\", found '" + value.asString() + "'");
+            }
+            IntStream.rangeClosed(first, last).forEach(cpus::add);
+        }
+        return List.copyOf(cpus);
+    }
+
+    private static List<Host> hosts(YamlValue value) {
+        List<Host> hosts = new ArrayList<>();
+        value.asEntries().forEach((name, host) -> hosts.add(host(name, host)));
+        for (Tier tier : Tier.values()) {
+            if (hosts.stream().noneMatch(host -> host.tiers().contains(tier))) {
+                throw value.error("no host takes the " + tier.label() + " tier");
+            }
+        }
+        if (hosts.stream().map(Host::isLoopback).distinct().count() > 1) {
+            throw value.error("other machines cannot reach a loopback address; use loopback for all hosts or for none");
+        }
+        return List.copyOf(hosts);
+    }
+
+    private static Host host(String name, YamlValue value) {
+        if (!value.isMap()) {
+            return new Host(name, address(value), Host.LOCAL.tiers());
+        }
+        YamlMap host = value.asMap("address", "tiers");
+        Optional<Set<Tier>> tiers = host.optional("tiers")
+                .map(list -> list.asList().stream()
+                        .map(tier -> tier.asEnum(Tier.class))
+                        .collect(Collectors.toUnmodifiableSet()));
+        return new Host(name, address(host.required("address")), tiers.orElse(Host.LOCAL.tiers()));
+    }
+
+    private static String address(YamlValue value) {
+        String address = value.asString();
+        if (DNS_NAME.matcher(address).matches()) {
+            return address;
+        }
+        try {
+            InetAddress literal = InetAddress.ofLiteral(address);
+            if (literal.isAnyLocalAddress()) {
+                throw value.error("peers dial this address, so it cannot be " + address);
+            }
+            return literal.getHostAddress();
+        } catch (IllegalArgumentException e) {
+            throw value.error("expected an IP address or a DNS name, found '" + address + "'");
+        }
+    }
+
+    private static KeyFiles keyFiles(YamlValue value, Path topologyFile) {
+        YamlMap files = value.asMap("chain", "key");
+        Path beside = topologyFile.toAbsolutePath();
+        return new KeyFiles(
+                beside.resolveSibling(files.required("chain").asString()),
+                beside.resolveSibling(files.required("key").asString()));
+    }
+}

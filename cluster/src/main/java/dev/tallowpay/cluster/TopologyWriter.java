@@ -1,0 +1,73 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.rpc.Tier;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
+
+/** Writes a topology with every size and default spelled out, so that it means the same on any machine. */
+final class TopologyWriter {
+    private TopologyWriter() {}
+
+    static String write(Topology topology) {
+        Map<String, Object> root = new LinkedHashMap<>();
+        root.put("name", topology.name());
+        root.put("opening_credit", topology.openingCredit());
+        for (Tier tier : Tier.values()) {
+            root.put(tier.label(), tierPlan(topology.tier(tier)));
+        }
+        if (!topology.hosts().equals(List.of(Host.LOCAL))) {
+            Map<String, Object> hosts = new LinkedHashMap<>();
+            topology.hosts().forEach(host -> hosts.put(host.name(), host(host)));
+            root.put("hosts", hosts);
+        }
+        topology.basePort().ifPresent(port -> root.put("base_port", port));
+        // Left out when it is the default, so that giving the hosts other addresses turns it on.
+        if (topology.tls() || !topology.hosts().stream().allMatch(Host::isLoopback)) {
+            root.put("tls", topology.tls());
+        }
+        root.put("public_admin", topology.publicAdmin());
+        KeyFiles own = topology.gatewayCertificate();
+        if (own != null) {
+            root.put(
+                    "gateway_certificate",
+                    Map.of(
+                            "chain",
+                            own.certificate().toString(),
+                            "key",
+                            own.key().toString()));
+        }
+        return new Dump(DumpSettings.builder()
+                        .setDefaultFlowStyle(FlowStyle.BLOCK)
+                        .build())
+                .dumpToString(root);
+    }
+
+    private static Map<String, Object> tierPlan(TierPlan plan) {
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("nodes", plan.nodes());
+        if (plan.spare() > 0) {
+            keys.put("spare", plan.spare());
+        }
+        keys.put("heap_mib", plan.heapMib());
+        keys.put("retry_share", BigDecimal.valueOf(plan.retryShare()).toPlainString());
+        keys.put("turn_pause", plan.turnPause().toNanos() / 1_000 + "us");
+        if (!plan.cpus().isEmpty()) {
+            keys.put("cpus", plan.cpus().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        return keys;
+    }
+
+    private static Map<String, Object> host(Host host) {
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("address", host.address());
+        keys.put("tiers", host.tiers().stream().sorted().map(Tier::label).toList());
+        return keys;
+    }
+}

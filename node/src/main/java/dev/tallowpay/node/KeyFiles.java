@@ -1,0 +1,6 @@
+package dev.tallowpay.node;
+
+import java.nio.file.Path;
+
+/** A certificate chain and its PKCS #8 private key, both in PEM. */
+public record KeyFiles(Path certificate, Path key) {}

@@ -1,0 +1,108 @@
+package dev.tallowpay.node;
+
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one node starts from. The cluster tool writes it from the topology; people do not edit it.
+ *
+ * @param publicAdmin whether the admin port listens on the node's own address in place of loopback
+ * @param httpPort where a gateway serves the API
+ * @param dataDir where a store node keeps its data
+ */
+public record NodeConfig(
+        Tier tier,
+        int index,
+        Path roster,
+        int adminPort,
+        boolean publicAdmin,
+        int httpPort,
+        Path dataDir,
+        Path linkSecret,
+        Path tokenKey,
+        double retryShare,
+        Duration turnPause,
+        long openingCredit,
+        @Nullable Tls tls) {
+
+    /** Links present {@code link} and accept only certificates from {@code authority}; gateways present {@code gateway}. */
+    public record Tls(Path authority, KeyFiles link, KeyFiles gateway) {}
+
+    public String name() {
+        return tier.label() + "-" + index;
+    }
+
+    public String format() {
+        Properties keys = new Properties();
+        keys.setProperty("tier", tier.name());
+        keys.setProperty("index", Integer.toString(index));
+        keys.setProperty("roster", roster.toString());
+        keys.setProperty("admin.port", Integer.toString(adminPort));
+        keys.setProperty("admin.public", Boolean.toString(publicAdmin));
+        keys.setProperty("http.port", Integer.toString(httpPort));
+        keys.setProperty("data", dataDir.toString());
+        keys.setProperty("link.secret", linkSecret.toString());
+        keys.setProperty("token.key", tokenKey.toString());
+        keys.setProperty("retry.share", Double.toString(retryShare));
+        keys.setProperty("turn.pause.nanos", Long.toString(turnPause.toNanos()));
+        keys.setProperty("opening.credit", Long.toString(openingCredit));
+        if (tls != null) {
+            keys.setProperty("tls.authority", tls.authority().toString());
+            keys.setProperty("tls.link.certificate", tls.link().certificate().toString());
+            keys.setProperty("tls.link.key", tls.link().key().toString());
+            keys.setProperty(
+                    "tls.gateway.certificate", tls.gateway().certificate().toString());
+            keys.setProperty("tls.gateway.key", tls.gateway().key().toString());
+        }
+        StringWriter text = new StringWriter();
+        try {
+            keys.store(text, "Written from topology.yaml at every start");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString();
+    }
+
+    static NodeConfig read(Path file) throws IOException {
+        Properties keys = new Properties();
+        try (Reader text = Files.newBufferedReader(file)) {
+            keys.load(text);
+        }
+        return new NodeConfig(
+                Tier.valueOf(get(keys, "tier")),
+                Integer.parseInt(get(keys, "index")),
+                Path.of(get(keys, "roster")),
+                Integer.parseInt(get(keys, "admin.port")),
+                Boolean.parseBoolean(get(keys, "admin.public")),
+                Integer.parseInt(get(keys, "http.port")),
+                Path.of(get(keys, "data")),
+                Path.of(get(keys, "link.secret")),
+                Path.of(get(keys, "token.key")),
+                Double.parseDouble(get(keys, "retry.share")),
+                Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))),
+                Long.parseLong(get(keys, "opening.credit")),
+                keys.containsKey("tls.authority")
+                        ? new Tls(
+                                Path.of(get(keys, "tls.authority")),
+                                keyFiles(keys, "tls.link"),
+                                keyFiles(keys, "tls.gateway"))
+                        : null);
+    }
+
+    private static KeyFiles keyFiles(Properties keys, String prefix) {
+        return new KeyFiles(Path.of(get(keys, prefix + ".certificate")), Path.of(get(keys, prefix + ".key")));
+    }
+
+    private static String get(Properties keys, String key) {
+        return Objects.requireNonNull(keys.getProperty(key), () -> "the configuration lacks " + key);
+    }
+}

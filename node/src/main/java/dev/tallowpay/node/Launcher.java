@@ -6,6 +6,6 @@ public final class Launcher {
 
     /** Returns once the node has started; its loop keeps the process alive. */
     public static void run(String[] args, Assembly assembly) {
-        throw new UnsupportedOperationException();
+        System.err.println("not wired yet");
     }
 }

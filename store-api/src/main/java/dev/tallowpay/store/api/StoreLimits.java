@@ -11,6 +11,12 @@ public final class StoreLimits {
     /** The largest transaction or query. */
     public static final int REQUEST_BYTES = 256 * 1024;
 
+    /** The most reads in one query or branch. */
+    public static final int READS = 1000;
+
+    /** The most scans and pages among them. */
+    public static final int PAGED_READS = 4;
+
     /** A scan, page or tail stops at this many items, whatever its own limit. */
     public static final int PAGE_ITEMS = 1000;
 

@@ -1,0 +1,34 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.state.records.ShardRecord;
+import java.io.IOException;
+
+/** The version of the stored data, and the check that a database is this shard's. */
+final class Format {
+    /** Raise it with any change to records.proto, StorageKeys or Placement that older code would misread. */
+    static final int VERSION = 1;
+
+    private Format() {}
+
+    /** The database's shard record, or the first one if it is new. */
+    static ShardRecord check(Database database, ShardId id) throws IOException {
+        byte[] stored = database.heads().get(StorageKeys.SHARD);
+        if (stored == null) {
+            return ShardRecord.newBuilder()
+                    .setFormat(VERSION)
+                    .setShard(id.number())
+                    .setShards(id.shards())
+                    .build();
+        }
+        ShardRecord record = ShardRecord.parseFrom(stored);
+        if (record.getFormat() != VERSION) {
+            throw new IOException(
+                    "the data is in format %d, and this build reads format %d".formatted(record.getFormat(), VERSION));
+        }
+        if (record.getShard() != id.number() || record.getShards() != id.shards()) {
+            throw new IOException("the data is of shard %d of %d, but the topology makes this node shard %d of %d"
+                    .formatted(record.getShard(), record.getShards(), id.number(), id.shards()));
+        }
+        return record;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.Send;
+import java.util.List;
+
+/** Changes owners on this shard. Nothing here can fail, so a list of mutations is never half made. */
+final class Mutations {
+    private final Owners owners;
+    private final PublishedChanges published;
+
+    Mutations(Owners owners, PublishedChanges published) {
+        this.owners = owners;
+        this.published = published;
+    }
+
+    void make(Send send) {
+        make(owners.forWriting(send.getOwner()), send.getMutationsList());
+    }
+
+    void make(Owner owner, List<Mutation> mutations) {
+        for (Mutation mutation : mutations) {
+            switch (mutation.getKindCase()) {
+                case PUT -> put(owner, mutation.getPut());
+                case DELETE -> owner.delete(mutation.getDelete());
+                case ADD ->
+                    add(owner, mutation.getAdd().getCounter(), mutation.getAdd().getDelta());
+                case APPEND ->
+                    owner.head()
+                            .append(
+                                    mutation.getAppend().getFeed(),
+                                    mutation.getAppend().getValue());
+                case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked mutation");
+            }
+        }
+    }
+
+    private void put(Owner owner, Mutation.Put put) {
+        Row row = Row.newBuilder()
+                .setName(put.getRow())
+                .setValue(put.getValue())
+                .setNumber(put.getNumber())
+                .build();
+        owner.put(row);
+        if (put.getPublish()) {
+            published.add(owner.name(), row);
+        }
+    }
+
+    private static void add(Owner owner, Counter counter, long delta) {
+        if (counter.hasTotal()) {
+            owner.head().setTotal(counter.getTotal(), saturatedSum(owner.count(counter), delta));
+            return;
+        }
+        Row stored = owner.row(counter.getRow());
+        Row.Builder row = stored == null
+                ? Row.newBuilder().setName(counter.getRow()).setNumber(counter.getInitial())
+                : stored.toBuilder();
+        owner.put(row.setNumber(saturatedSum(row.getNumber(), delta)).build());
+    }
+
+    private static long saturatedSum(long count, long delta) {
+        if (delta > 0) {
+            return Math.min(count, Long.MAX_VALUE - delta) + delta;
+        }
+        return Math.max(count, Long.MIN_VALUE - delta) + delta;
+    }
+}

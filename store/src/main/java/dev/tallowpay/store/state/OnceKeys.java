@@ -1,0 +1,116 @@
+package dev.tallowpay.store.state;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.OnceKey;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.state.records.ExpiryRecord;
+import dev.tallowpay.store.state.records.KeyRecord;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Settled keys and their decisions. A key's record never changes; one that expires is deleted. */
+final class OnceKeys {
+    static final long RETENTION_MILLIS = Duration.ofHours(24).toMillis();
+
+    /** Keys fall due together at multiples of this, so that few log entries have any to forget. */
+    static final long EXPIRY_STEP_MILLIS = 1000;
+
+    private static final Decision CLOSED =
+            Decision.newBuilder().setState(Decision.State.CLOSED).build();
+    private static final Decision MISMATCH =
+            Decision.newBuilder().setState(Decision.State.MISMATCH).build();
+
+    private final Table table;
+    private final Feed expiries;
+
+    /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
+    private long nextDueMillis;
+
+    OnceKeys(Table table, ShardFeeds feeds) {
+        this.table = table;
+        this.expiries = feeds.open(StorageKeys.EXPIRIES);
+    }
+
+    /** What to answer a transaction that bears this key, or null if the key is open. */
+    @Nullable
+    Decision replay(Owner owner, OnceKey once) {
+        KeyRecord record = find(owner, once.getKey());
+        if (record == null) {
+            return null;
+        }
+        Decision first = replayOf(record);
+        boolean matches = record.getFingerprint().equals(once.getFingerprint());
+        return matches || first.getState() == Decision.State.CLOSED ? first : MISMATCH;
+    }
+
+    Decision lookUp(Owner owner, String key) {
+        KeyRecord record = find(owner, key);
+        return record == null ? Decision.getDefaultInstance() : replayOf(record);
+    }
+
+    Decision close(Owner owner, String key) {
+        KeyRecord record = find(owner, key);
+        if (record != null) {
+            return replayOf(record);
+        }
+        store(StorageKeys.onceKey(owner.key(), key), ByteString.EMPTY, CLOSED);
+        return CLOSED;
+    }
+
+    void settle(Owner owner, OnceKey once, Decision decision, long nowMillis) {
+        byte[] key = StorageKeys.onceKey(owner.key(), once.getKey());
+        store(key, once.getFingerprint(), decision);
+        if (once.getExpires() && decision.getState() == Decision.State.APPLIED) {
+            long dueMillis = Math.ceilDiv(nowMillis + RETENTION_MILLIS, EXPIRY_STEP_MILLIS) * EXPIRY_STEP_MILLIS;
+            expiries.append(ExpiryRecord.newBuilder()
+                    .setDueMillis(dueMillis)
+                    .setStorageKey(ByteString.copyFrom(key))
+                    .build()
+                    .toByteString());
+            nextDueMillis = Math.min(nextDueMillis, dueMillis);
+        }
+    }
+
+    /** Forgets at most one page of the keys that are due, so that no log entry takes long. */
+    void forgetDue(long nowMillis) {
+        if (nowMillis < nextDueMillis) {
+            return;
+        }
+        long through = expiries.trimmedThrough();
+        List<ByteString> oldest = expiries.read(through, StoreLimits.PAGE_ITEMS);
+        nextDueMillis = oldest.isEmpty() ? Long.MAX_VALUE : nowMillis;
+        for (ByteString entry : oldest) {
+            ExpiryRecord expiry = Records.parse(ExpiryRecord.parser(), entry);
+            if (expiry.getDueMillis() > nowMillis) {
+                nextDueMillis = expiry.getDueMillis();
+                break;
+            }
+            table.delete(expiry.getStorageKey().toByteArray());
+            through++;
+        }
+        expiries.trim(through);
+    }
+
+    private @Nullable KeyRecord find(Owner owner, String key) {
+        byte[] stored = table.get(StorageKeys.onceKey(owner.key(), key));
+        return stored == null ? null : Records.parse(KeyRecord.parser(), stored);
+    }
+
+    private void store(byte[] key, ByteString fingerprint, Decision decision) {
+        table.put(
+                key,
+                KeyRecord.newBuilder()
+                        .setFingerprint(fingerprint)
+                        .setDecision(decision.toByteString())
+                        .build()
+                        .toByteArray());
+    }
+
+    private static Decision replayOf(KeyRecord record) {
+        return Records.parse(Decision.parser(), record.getDecision()).toBuilder()
+                .setReplayed(true)
+                .build();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Pull;
+import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.Receipts;
+import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.StoreLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The sending half of settlement: one ordered stream for each destination shard. */
+final class Outbox {
+    /** A pull takes no further stream once it holds this much. */
+    private static final int PULL_BYTES = 2 * StoreLimits.PAGE_BYTES;
+
+    private final ShardId shard;
+    private final List<OutboxStream> streams;
+
+    /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
+    private int turn;
+
+    Outbox(ShardId shard, ShardFeeds feeds) {
+        this.shard = shard;
+        this.streams = IntStream.range(0, shard.shards())
+                .mapToObj(destination -> new OutboxStream(feeds.open(StorageKeys.outbox(destination))))
+                .toList();
+    }
+
+    boolean isFull(int destination) {
+        return streams.get(destination).backlog() >= StoreLimits.BACKLOG_SENDS;
+    }
+
+    void add(int destination, Send send, long nowMillis) {
+        streams.get(destination).add(send, nowMillis);
+    }
+
+    Pulled pull(Pull pull, long nowMillis) {
+        Pulled.Builder pulled = Pulled.newBuilder();
+        int bytes = 0;
+        for (int i = 0; i < streams.size() && bytes < PULL_BYTES; i++) {
+            int destination = turn;
+            turn = (turn + 1) % streams.size();
+            OutboxStream stream = streams.get(destination);
+            if (stream.backlog() > 0
+                    && !stream.isLeased(nowMillis)
+                    && !pull.getSkipDestinationsList().contains(destination)) {
+                Parcel parcel = Parcel.newBuilder()
+                        .setSource(shard.number())
+                        .setDestination(destination)
+                        .setFirstSequence(stream.acknowledgedThrough() + 1)
+                        .addAllSends(stream.lease(nowMillis + Integer.toUnsignedLong(pull.getLeaseMillis())))
+                        .build();
+                bytes += parcel.getSerializedSize();
+                pulled.addParcels(parcel);
+            }
+        }
+        return pulled.addAllBacklogs(backlogs(nowMillis)).build();
+    }
+
+    void acknowledge(Receipts receipts) {
+        for (Receipt receipt : receipts.getReceiptsList()) {
+            boolean wasSent = receipt.getSource() == shard.number()
+                    && Integer.compareUnsigned(receipt.getDestination(), streams.size()) < 0
+                    && Long.compareUnsigned(
+                                    receipt.getThroughSequence(),
+                                    streams.get(receipt.getDestination()).lastSequence())
+                            <= 0;
+            InvalidRequest.unless(wasSent, "a receipt is for sends that this shard never made");
+        }
+        for (Receipt receipt : receipts.getReceiptsList()) {
+            streams.get(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
+        }
+    }
+
+    /** Of the streams that are not empty. */
+    List<Backlog> backlogs(long nowMillis) {
+        List<Backlog> backlogs = new ArrayList<>();
+        for (int destination = 0; destination < streams.size(); destination++) {
+            OutboxStream stream = streams.get(destination);
+            if (stream.backlog() > 0) {
+                backlogs.add(Backlog.newBuilder()
+                        .setDestination(destination)
+                        .setSends(stream.backlog())
+                        .setOldestAgeMillis(stream.oldestAgeMillis(nowMillis))
+                        .build());
+            }
+        }
+        return backlogs;
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.StoreResponse;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/** The state machine on RocksDB. Any method throws {@link StorageException} if stored data is damaged. */
+public final class RocksStateMachine implements StateMachine {
+    private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
+
+    /** Everything that a restore replaces. */
+    private record Opened(Database database, Shard shard, WriteBack writeBack) {
+        static Opened at(Path folder, ShardId id) throws IOException {
+            Database database = Database.open(folder);
+            try {
+                Shard shard = new Shard(id, database, Format.check(database, id));
+                return new Opened(database, shard, new WriteBack(database, shard, folder));
+            } catch (IOException | StorageException e) {
+                database.close();
+                throw new IOException("cannot use " + folder + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private final StateFolder folder;
+    private final ShardId id;
+    private final StateMetrics metrics;
+    private Opened opened;
+    private boolean closed;
+
+    private RocksStateMachine(StateFolder folder, ShardId id, PrometheusRegistry registry) throws IOException {
+        this.folder = folder;
+        this.id = id;
+        this.metrics = new StateMetrics(registry);
+        this.opened = Opened.at(folder.settle(), id);
+    }
+
+    /**
+     * Opens the state in a folder, or starts an empty one there.
+     *
+     * @throws IOException also if the folder holds another format or another shard
+     */
+    public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
+            throws IOException {
+        return new RocksStateMachine(new StateFolder(folder), new ShardId(shard, new Placement(shards)), registry);
+    }
+
+    @Override
+    public List<byte[]> apply(long index, long logTimeMillis, List<byte[]> commands, boolean answer) {
+        Shard shard = opened().shard();
+        shard.beginEntry(index, logTimeMillis);
+        List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
+        for (byte[] command : commands) {
+            StoreResponse response = shard.write(command);
+            if (answer) {
+                answers.add(response.toByteArray());
+            }
+        }
+        opened.writeBack().afterEntry();
+        return answers;
+    }
+
+    @Override
+    public byte[] read(byte[] query, long logTimeMillis) {
+        return opened().shard().read(query, logTimeMillis).toByteArray();
+    }
+
+    @Override
+    public boolean maintain() {
+        boolean hasRoom = opened().writeBack().maintain();
+        metrics.update(opened.database(), opened.shard().backlogs(), hasRoom);
+        return hasRoom;
+    }
+
+    @Override
+    public long appliedIndex() {
+        return opened.shard().appliedIndex();
+    }
+
+    @Override
+    public long appliedTimeMillis() {
+        return opened.shard().appliedTimeMillis();
+    }
+
+    @Override
+    public long durableIndex() {
+        return opened.writeBack().durableIndex();
+    }
+
+    @Override
+    public long checkpoint(Path target) throws IOException {
+        try {
+            opened().writeBack().write();
+            opened.database().checkpoint(target);
+        } catch (RocksDBException e) {
+            throw new IOException("cannot write a checkpoint to " + target + ": " + e.getMessage(), e);
+        }
+        opened.writeBack().refreshDurableIndex();
+        return appliedIndex();
+    }
+
+    @Override
+    public void restore(Path checkpoint) throws IOException {
+        Database old = opened().database();
+        // Opening would make an empty database of a folder that has none.
+        if (!Files.exists(checkpoint.resolve("CURRENT"))) {
+            throw new IOException(checkpoint + " is not a checkpoint");
+        }
+        Opened.at(checkpoint, id).database().close();
+        folder.replaceWith(checkpoint);
+        closed = true;
+        old.close();
+        opened = Opened.at(folder.settle(), id);
+        closed = false;
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        try (Database database = opened.database()) {
+            opened.writeBack().write();
+            database.flush(true);
+        } catch (RocksDBException e) {
+            LOG.log(Level.WARNING, "Closed without a last flush; the log will make up for it: {0}", e.getMessage());
+        }
+    }
+
+    /** A call into a closed RocksDB would crash the process. */
+    private Opened opened() {
+        if (closed) {
+            throw new IllegalStateException("the state machine is closed");
+        }
+        return opened;
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tallowpay.store.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Findings;
+import dev.tallowpay.store.api.KeyRef;
+import dev.tallowpay.store.api.Query;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.state.records.ShardRecord;
+import java.util.List;
+
+/** A shard's contents, and the way from each kind of request to the part that handles it. */
+final class Shard {
+    private final Database database;
+    private final ShardRecord.Builder record;
+    private final RequestChecks checks;
+    private final ShardFeeds feeds;
+    private final Owners owners;
+    private final OnceKeys keys;
+    private final PublishedChanges published;
+    private final Outbox outbox;
+    private final Inbox inbox;
+    private final Transactions transactions;
+
+    Shard(ShardId id, Database database, ShardRecord stored) {
+        this.database = database;
+        this.record = stored.toBuilder();
+        this.checks = new RequestChecks(id);
+        this.feeds = new ShardFeeds(database);
+        this.owners = new Owners(database);
+        this.keys = new OnceKeys(database.history(), feeds);
+        this.published = new PublishedChanges(feeds);
+        this.outbox = new Outbox(id, feeds);
+        Mutations mutations = new Mutations(owners, published);
+        this.inbox = new Inbox(id, checks, mutations, stored.getDeliveredThroughList());
+        this.transactions = new Transactions(id, owners, keys, mutations, outbox);
+    }
+
+    long appliedIndex() {
+        return record.getAppliedIndex();
+    }
+
+    long appliedTimeMillis() {
+        return record.getAppliedTimeMillis();
+    }
+
+    void beginEntry(long index, long logTimeMillis) {
+        if (index <= appliedIndex() || logTimeMillis < appliedTimeMillis()) {
+            throw new IllegalArgumentException("entry %d at %d ms does not follow entry %d at %d ms"
+                    .formatted(index, logTimeMillis, appliedIndex(), appliedTimeMillis()));
+        }
+        record.setAppliedIndex(index).setAppliedTimeMillis(logTimeMillis);
+        keys.forgetDue(logTimeMillis);
+    }
+
+    /** Runs a command of the current entry. */
+    StoreResponse write(byte[] command) {
+        StoreResponse.Builder response = StoreResponse.newBuilder();
+        try {
+            StoreRequest request = parse(command);
+            switch (request.getKindCase()) {
+                case TRANSACTION -> {
+                    checks.check(request.getTransaction(), command.length);
+                    response.setDecision(transactions.decide(request.getTransaction(), appliedTimeMillis()));
+                }
+                case CLOSE_KEY ->
+                    response.setDecision(keys.close(
+                            ownerOf(request.getCloseKey()),
+                            request.getCloseKey().getKey()));
+                case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver()));
+                case ACKNOWLEDGE -> outbox.acknowledge(request.getAcknowledge());
+                default -> throw new InvalidRequest("not a write");
+            }
+        } catch (InvalidRequest e) {
+            response.setInvalid(e.reason());
+        }
+        return response.build();
+    }
+
+    StoreResponse read(byte[] query, long nowMillis) {
+        StoreResponse.Builder response = StoreResponse.newBuilder();
+        try {
+            StoreRequest request = parse(query);
+            switch (request.getKindCase()) {
+                case LOOK_UP_KEY ->
+                    response.setDecision(keys.lookUp(
+                            ownerOf(request.getLookUpKey()),
+                            request.getLookUpKey().getKey()));
+                case QUERY -> {
+                    checks.check(request.getQuery(), query.length);
+                    response.setFindings(find(request.getQuery()));
+                }
+                case TAIL -> response.setChanges(published.tail(request.getTail()));
+                case PULL -> response.setPulled(outbox.pull(request.getPull(), nowMillis));
+                default -> throw new InvalidRequest("not a read");
+            }
+        } catch (InvalidRequest e) {
+            response.setInvalid(e.reason());
+        }
+        return response.build();
+    }
+
+    List<Backlog> backlogs() {
+        return outbox.backlogs(appliedTimeMillis());
+    }
+
+    int unsavedOwners() {
+        return owners.touched();
+    }
+
+    /** Moves what is held as objects into the tables. Call it between entries only. */
+    void save() {
+        owners.save();
+        feeds.save();
+        record.clearDeliveredThrough().addAllDeliveredThrough(inbox.deliveredThrough());
+        database.heads().put(StorageKeys.SHARD, record.build().toByteArray());
+    }
+
+    private Findings find(Query query) {
+        return Findings.newBuilder()
+                .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
+                .setChangesPosition(published.position())
+                .build();
+    }
+
+    private Owner ownerOf(KeyRef key) {
+        checks.checkLocal(key.getOwner());
+        return owners.forReading(key.getOwner());
+    }
+
+    private static StoreRequest parse(byte[] request) {
+        try {
+            return StoreRequest.parseFrom(request);
+        } catch (InvalidProtocolBufferException e) {
+            throw new InvalidRequest("the request is malformed");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Branch;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Transaction;
+
+/** Decides transactions: replay a settled key, or take the first branch that holds. */
+final class Transactions {
+    private static final Decision BACKLOGGED =
+            Decision.newBuilder().setState(Decision.State.BACKLOGGED).build();
+
+    private final ShardId shard;
+    private final Owners owners;
+    private final OnceKeys keys;
+    private final Mutations mutations;
+    private final Outbox outbox;
+
+    Transactions(ShardId shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox) {
+        this.shard = shard;
+        this.owners = owners;
+        this.keys = keys;
+        this.mutations = mutations;
+        this.outbox = outbox;
+    }
+
+    Decision decide(Transaction transaction, long nowMillis) {
+        Owner owner = owners.forWriting(transaction.getOwner());
+        Decision replay = transaction.hasOnce() ? keys.replay(owner, transaction.getOnce()) : null;
+        if (replay != null) {
+            return replay;
+        }
+        for (Branch branch : transaction.getBranchesList()) {
+            if (Reads.allHold(owner, branch.getConditionsList())) {
+                return take(branch, transaction, owner, nowMillis);
+            }
+        }
+        return Decision.getDefaultInstance();
+    }
+
+    private Decision take(Branch branch, Transaction transaction, Owner owner, long nowMillis) {
+        for (Send send : branch.getSendsList()) {
+            if (outbox.isFull(shard.shardOf(send.getOwner()))) {
+                return BACKLOGGED;
+            }
+        }
+        mutations.make(owner, branch.getMutationsList());
+        for (Send send : branch.getSendsList()) {
+            int destination = shard.shardOf(send.getOwner());
+            if (destination == shard.number()) {
+                mutations.make(send);
+            } else {
+                outbox.add(destination, send, nowMillis);
+            }
+        }
+        Decision.Builder decided = Decision.newBuilder()
+                .setResult(branch.getResult())
+                .addAllFound(Reads.find(owner, branch.getReadsList()));
+        if (branch.getAction() == Branch.Action.ABSTAIN) {
+            return decided.build();
+        }
+        Decision decision = decided.setState(
+                        branch.getAction() == Branch.Action.APPLY ? Decision.State.APPLIED : Decision.State.DECLINED)
+                .setRequestId(transaction.getOnce().getRequestId())
+                .build();
+        if (transaction.hasOnce()) {
+            keys.settle(owner, transaction.getOnce(), decision, nowMillis);
+        }
+        return decision;
+    }
+}

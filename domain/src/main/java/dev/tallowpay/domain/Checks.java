@@ -15,6 +15,10 @@ final class Checks {
         return text(field, value, Limits.MAX_ID_BYTES);
     }
 
+    Checks orderId(String value) {
+        return text("order_id", value, Limits.MAX_ORDER_ID_BYTES);
+    }
+
     Checks sku(String value) {
         return text("sku", value, Limits.MAX_SKU_BYTES);
     }

@@ -6,6 +6,7 @@ public final class Limits {
     public static final int MAX_ID_BYTES = 128;
 
     public static final int MAX_SKU_BYTES = 128;
+    public static final int MAX_ORDER_ID_BYTES = 149;
     public static final int MAX_KEY_BYTES = 255;
     public static final int MAX_REQUEST_ID_BYTES = 128;
 

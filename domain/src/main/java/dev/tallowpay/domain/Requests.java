@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What every tier needs to know about an operation. */
 public final class Requests {
-    private static final int FINGERPRINT_BYTES = 12;
+    private static final int FINGERPRINT_BYTES = 16;
 
     private Requests() {}
 
@@ -27,6 +27,11 @@ public final class Requests {
             case SET_PRICE, ADD_TO_CART, REMOVE_FROM_CART, CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP -> true;
             default -> false;
         };
+    }
+
+    /** The keys of such operations are kept for good. */
+    static boolean movesMoney(OperationCase operation) {
+        return flow(operation) == Flow.PAYMENT;
     }
 
     /** Whether a caller of this kind may ask the gateway for the operation. */
@@ -70,7 +75,7 @@ public final class Requests {
                 checks.basket(request.getCheckout().getBasket())
                         .amount("expected_total", request.getCheckout().getExpectedTotal());
             case REFUND ->
-                checks.id("order_id", request.getRefund().getOrderId())
+                checks.orderId(request.getRefund().getOrderId())
                         .amount("amount", request.getRefund().getAmount());
             case TOP_UP ->
                 checks.id("shopper", request.getTopUp().getShopper())

@@ -1,0 +1,113 @@
+package dev.tallowpay.domain;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.store.api.Branch;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.OnceKey;
+import dev.tallowpay.store.api.Query;
+import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.api.Transaction;
+import java.lang.System.Logger.Level;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One attempt as a tier handles it: the request, the way to answer, and the one call that it may make
+ * to its caller's shard. Whatever that call gets in place of an answer goes back up unchanged, so a
+ * tier can never turn "unknown" into "refused".
+ */
+public record Exchange(Call call, Request request, Service store, Consumer<Reply> done) {
+    private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
+
+    public void answer(Response.Builder response) {
+        done.accept(Reply.Answer.of(response.build()));
+    }
+
+    /** Only for an attempt that has sent no write. */
+    public void refuse(Cause cause) {
+        done.accept(new Reply.Refused(cause));
+    }
+
+    /**
+     * Decides the request's key by the first branch that holds; the last one must always hold.
+     *
+     * @param applied fills in the result of an applied key. It also runs for replays, so it may use
+     *     only the decision and what the fingerprint covers. In return the store need not keep results.
+     */
+    public void write(BiConsumer<Response.Builder, Decision> applied, Branch.Builder... branches) {
+        Transaction.Builder transaction = Transaction.newBuilder()
+                .setOwner(request.getCaller())
+                .setOnce(OnceKey.newBuilder()
+                        .setKey(request.getKey())
+                        .setFingerprint(request.getFingerprint())
+                        .setRequestId(request.getRequestId())
+                        .setExpires(!Requests.movesMoney(request.getOperationCase())));
+        for (Branch.Builder branch : branches) {
+            transaction.addBranches(branch);
+        }
+        ask(StoreRequest.newBuilder().setTransaction(transaction), answer -> decided(answer.getDecision(), applied));
+    }
+
+    /** Reads the caller's own data. */
+    public void read(Read read, Function<Found, Response.Builder> result) {
+        Query.Builder query = Query.newBuilder().setOwner(request.getCaller()).addReads(read);
+        ask(
+                StoreRequest.newBuilder().setQuery(query),
+                answer -> answer(result.apply(answer.getFindings().getFound(0))));
+    }
+
+    public void ask(StoreRequest.Builder question, Consumer<StoreResponse> answered) {
+        store.call(new Call(call.context(), call.shard(), question.build().toByteArray()), reply -> {
+            if (!(reply instanceof Reply.Answer answer)) {
+                done.accept(reply);
+                return;
+            }
+            StoreResponse response = answer.as(StoreResponse.parser());
+            if (response.hasInvalid()) {
+                LOG.log(Level.ERROR, "The store turned down a checked request: {0}", response.getInvalid());
+                refuse(Cause.UNAVAILABLE);
+            } else {
+                answered.accept(response);
+            }
+        });
+    }
+
+    /** Parses bytes that a tier gave the store earlier. */
+    public static <M> M stored(Parser<M> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("malformed stored value", e);
+        }
+    }
+
+    private void decided(Decision decision, BiConsumer<Response.Builder, Decision> applied) {
+        Response.Builder response =
+                Response.newBuilder().setReplayed(decision.getReplayed()).setRequestId(decision.getRequestId());
+        switch (decision.getState()) {
+            case APPLIED -> applied.accept(response, decision);
+            case DECLINED -> response.setDecline(stored(Decline.parser(), decision.getResult()));
+            case CLOSED -> response.setDecline(Decline.newBuilder().setReason(Decline.Reason.KEY_CLOSED));
+            case OPEN -> response.setRejection(stored(Rejection.parser(), decision.getResult()));
+            case MISMATCH ->
+                response.clear().setRejection(Rejection.newBuilder().setReason(Rejection.Reason.KEY_REUSED));
+            case BACKLOGGED -> {
+                // Not OVERLOADED: one destination is behind, and the caller's shard is fine.
+                refuse(Cause.UNFAIR);
+                return;
+            }
+            case UNRECOGNIZED -> throw new IllegalStateException("unknown decision " + decision.getStateValue());
+        }
+        answer(response);
+    }
+}

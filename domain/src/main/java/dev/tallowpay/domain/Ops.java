@@ -1,0 +1,76 @@
+package dev.tallowpay.domain;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.Branch;
+import dev.tallowpay.store.api.Condition;
+import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Read;
+
+/** The parts of a store transaction, spelled so that a business rule reads as one. */
+public final class Ops {
+    private Ops() {}
+
+    public static Counter row(String name) {
+        return Counter.newBuilder().setRow(name).build();
+    }
+
+    public static Condition exists(String row) {
+        return Condition.newBuilder().setRowExists(row).build();
+    }
+
+    public static Condition missing(String row) {
+        return Condition.newBuilder().setRowMissing(row).build();
+    }
+
+    public static Condition fewerRows(String prefix, int than) {
+        return Condition.newBuilder()
+                .setFewerRows(Condition.FewerRows.newBuilder().setPrefix(prefix).setThan(than))
+                .build();
+    }
+
+    public static Condition atLeast(Counter counter, long min) {
+        return Condition.newBuilder()
+                .setInRange(Condition.InRange.newBuilder().setCounter(counter).setMin(min))
+                .build();
+    }
+
+    public static Condition atMost(Counter counter, long max) {
+        return Condition.newBuilder()
+                .setInRange(Condition.InRange.newBuilder().setCounter(counter).setMax(max))
+                .build();
+    }
+
+    public static Mutation add(Counter counter, long delta) {
+        return Mutation.newBuilder()
+                .setAdd(Mutation.Add.newBuilder().setCounter(counter).setDelta(delta))
+                .build();
+    }
+
+    public static Mutation append(int feed, ByteString entry) {
+        return Mutation.newBuilder()
+                .setAppend(Mutation.Append.newBuilder().setFeed(feed).setValue(entry))
+                .build();
+    }
+
+    public static Read scan(String prefix, String after, int limit) {
+        return Read.newBuilder()
+                .setScan(
+                        Read.Scan.newBuilder().setPrefix(prefix).setAfter(after).setLimit(limit))
+                .build();
+    }
+
+    /** Settles the key without effect. */
+    public static Branch.Builder decline(Decline.Reason reason) {
+        return decline(Decline.newBuilder().setReason(reason).build());
+    }
+
+    public static Branch.Builder decline(Decline decline) {
+        return Branch.newBuilder().setAction(Branch.Action.DECLINE).setResult(decline.toByteString());
+    }
+
+    /** Turns this attempt down and leaves the key open. A settled key still gets its first result. */
+    public static Branch.Builder reject(Rejection rejection) {
+        return Branch.newBuilder().setAction(Branch.Action.ABSTAIN).setResult(rejection.toByteString());
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tallowpay.ledger;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.domain.Event;
+import dev.tallowpay.domain.Events;
+import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.Ops;
+import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Read;
+import java.util.function.Predicate;
+
+/**
+ * Each party's events, one for every change of its balance. They are a gapless feed in the store, and
+ * a cursor is a position in it, so a page costs the same however long the history is.
+ */
+final class History {
+    private static final int FEED = 0;
+
+    /** Orders are picked out of the events, which saves two rows a checkout. This many more are read to fill a page. */
+    private static final int LOOK_AHEAD = 100;
+
+    private History() {}
+
+    static Mutation append(Event.Builder event) {
+        return Ops.append(FEED, event.build().toByteString());
+    }
+
+    static void listEvents(Exchange exchange) {
+        Page page = exchange.request().getListEvents();
+        exchange.read(entries(page, 0), found -> Response.newBuilder().setEvents(pick(page, found, _ -> true)));
+    }
+
+    static void listOrders(Exchange exchange) {
+        Page page = exchange.request().getListOrders();
+        exchange.read(
+                entries(page, LOOK_AHEAD),
+                found -> Response.newBuilder()
+                        .setOrders(pick(page, found, event -> event.getKind() == Event.Kind.ORDER)));
+    }
+
+    private static Read entries(Page page, int extra) {
+        return Read.newBuilder()
+                .setPage(Read.Page.newBuilder()
+                        .setFeed(FEED)
+                        .setAfter(page.getAfter())
+                        .setLimit(page.getLimit() + extra))
+                .build();
+    }
+
+    private static Events.Builder pick(Page page, Found found, Predicate<Event> wanted) {
+        Events.Builder events = Events.newBuilder();
+        long position = page.getAfter();
+        for (ByteString entry : found.getEntriesList()) {
+            Event event = Exchange.stored(Event.parser(), entry);
+            if (wanted.test(event)) {
+                if (events.getEventsCount() == page.getLimit()) {
+                    break;
+                }
+                events.addEvents(event.toBuilder().setSequence(position + 1));
+            }
+            position++;
+        }
+        return events.setNext(position).setMore(position < found.getNumber());
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tallowpay.ledger;
+
+import dev.tallowpay.domain.Background;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Deliver;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Pull;
+import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipts;
+import dev.tallowpay.store.api.StoreRequest;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Carries one shard's outbox to the other shards: pull, deliver, acknowledge. Nothing here has to be
+ * right for money to be: a destination applies each sequence number once, and the source forgets only
+ * what a destination has given a receipt for. After a failure the next pull finds the same credits.
+ */
+final class Relay {
+    /** How long credits wait for a ledger that died with them. */
+    private static final int LEASE_MILLIS = 300;
+
+    /** Older than the usual carrier ever lets a credit get. */
+    private static final long OVERDUE_MILLIS = 500;
+
+    private static final Duration STAND_IN = Duration.ofSeconds(5);
+
+    /** How long receipts wait for slower destinations, so that they can share one log command. */
+    private static final Duration RECEIPT_WAIT = Duration.ofMillis(25);
+
+    private final Loop loop;
+    private final Background store;
+    private final int source;
+    private final Counter delivered;
+
+    /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
+    private final BitSet delivering = new BitSet();
+
+    private final Receipts.Builder receipts = Receipts.newBuilder();
+    private boolean moreBehindReceipts;
+    private boolean pulling;
+    private Deadline neededUntil;
+    private long lagMillis;
+    private long backlog;
+
+    Relay(Loop loop, Background store, int source, Counter delivered) {
+        this.loop = loop;
+        this.store = store;
+        this.source = source;
+        this.delivered = delivered;
+        neededUntil = new Deadline(loop.nanos());
+    }
+
+    /** Whether this relay has lately delivered credits that others had left waiting. */
+    boolean needed() {
+        return !neededUntil.expiredAt(loop.nanos());
+    }
+
+    /** As of the last pull. */
+    long lagMillis() {
+        return lagMillis;
+    }
+
+    long backlog() {
+        return backlog;
+    }
+
+    void pull() {
+        if (pulling) {
+            return;
+        }
+        pulling = true;
+        Pull.Builder pull = Pull.newBuilder().setLeaseMillis(LEASE_MILLIS);
+        delivering.stream().forEach(pull::addSkipDestinations);
+        store.ask(
+                source,
+                StoreRequest.newBuilder().setPull(pull),
+                answer -> pulled(answer.getPulled()),
+                _ -> pulling = false);
+    }
+
+    private void pulled(Pulled pulled) {
+        pulling = false;
+        lagMillis = 0;
+        backlog = 0;
+        Map<Integer, Backlog> streams = new HashMap<>();
+        for (Backlog stream : pulled.getBacklogsList()) {
+            streams.put(stream.getDestination(), stream);
+            lagMillis = Math.max(lagMillis, stream.getOldestAgeMillis());
+            backlog += stream.getSends();
+        }
+        for (Parcel parcel : pulled.getParcelsList()) {
+            deliver(parcel, streams.getOrDefault(parcel.getDestination(), Backlog.getDefaultInstance()));
+        }
+    }
+
+    private void deliver(Parcel parcel, Backlog stream) {
+        int destination = parcel.getDestination();
+        delivering.set(destination);
+        store.ask(
+                destination,
+                StoreRequest.newBuilder().setDeliver(Deliver.newBuilder().addParcels(parcel)),
+                answer -> {
+                    delivering.clear(destination);
+                    delivered.inc(parcel.getSendsCount());
+                    if (stream.getOldestAgeMillis() > OVERDUE_MILLIS) {
+                        neededUntil = Deadline.after(STAND_IN, loop);
+                    }
+                    moreBehindReceipts |= stream.getSends() > parcel.getSendsCount();
+                    collect(answer.getReceipts());
+                },
+                _ -> delivering.clear(destination));
+    }
+
+    private void collect(Receipts arrived) {
+        boolean first = receipts.getReceiptsCount() == 0;
+        receipts.mergeFrom(arrived);
+        if (delivering.isEmpty()) {
+            acknowledge();
+        } else if (first) {
+            loop.after(RECEIPT_WAIT, this::acknowledge);
+        }
+    }
+
+    private void acknowledge() {
+        if (receipts.getReceiptsCount() == 0) {
+            return;
+        }
+        StoreRequest.Builder request = StoreRequest.newBuilder().setAcknowledge(receipts.build());
+        boolean more = moreBehindReceipts;
+        receipts.clear();
+        moreBehindReceipts = false;
+        store.ask(
+                source,
+                request,
+                _ -> {
+                    if (more) {
+                        pull();
+                    }
+                },
+                _ -> {});
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tallowpay.ledger;
+
+import dev.tallowpay.domain.Background;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Tier;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides how often this ledger looks into each shard's outbox. No ledger knows whether another is
+ * alive. For each shard, one looks often, two more look almost as often, and the rest look now and
+ * then; the store's leases keep them from carrying the same parcel. A ledger that finds itself
+ * carrying overdue credits looks often for a while, so any one survivor keeps money moving.
+ */
+final class Settlement {
+    private static final Duration TICK = Duration.ofMillis(100);
+    private static final int OFTEN_TICKS = 2;
+    private static final int BACKUP_TICKS = 3;
+    private static final int WATCHERS = 3;
+
+    /** All the other ledgers together look into an outbox about once in this many ticks. */
+    private static final int SWEEP_TICKS = 5;
+
+    private record Duty(Relay relay, int periodTicks, int phase, boolean watcher) {}
+
+    private final List<Duty> duties = new ArrayList<>();
+    private final Gauge lagSeconds;
+    private final Gauge backlogSends;
+    private long ticks;
+    private boolean stopped;
+
+    Settlement(Node node) {
+        lagSeconds = Gauge.builder()
+                .name("tallowpay_settlement_lag_seconds")
+                .help("Age of the oldest credit in the outboxes that this ledger watches")
+                .register(node.metrics());
+        backlogSends = Gauge.builder()
+                .name("tallowpay_settlement_backlog")
+                .help("Credits in the fullest outbox that this ledger watches")
+                .register(node.metrics());
+        Counter delivered = Counter.builder()
+                .name("tallowpay_settlement_delivered_total")
+                .help("Credits that this ledger carried to their shard, repeats included")
+                .register(node.metrics());
+
+        int shards = node.roster().shards();
+        int ledgers = node.roster().tier(Tier.LEDGER).size();
+        Background store = new Background(node, Flow.SETTLEMENT);
+        // With one shard every credit is made at once, and there is no outbox.
+        for (int shard = 0; shards > 1 && shard < shards; shard++) {
+            int rank = Math.floorMod(node.self().index() - shard * ledgers / shards, ledgers);
+            int period = rank == 0 ? OFTEN_TICKS : rank < WATCHERS ? BACKUP_TICKS : SWEEP_TICKS * (ledgers - WATCHERS);
+            Relay relay = new Relay(node.loop(), store, shard, delivered);
+            duties.add(new Duty(relay, period, rank * SWEEP_TICKS, rank < WATCHERS));
+        }
+        if (!duties.isEmpty()) {
+            node.loop().every(TICK, this::tick);
+        }
+    }
+
+    long lagMillis() {
+        return duties.stream()
+                .filter(Duty::watcher)
+                .mapToLong(duty -> duty.relay().lagMillis())
+                .max()
+                .orElse(0);
+    }
+
+    long backlog() {
+        return duties.stream()
+                .filter(Duty::watcher)
+                .mapToLong(duty -> duty.relay().backlog())
+                .max()
+                .orElse(0);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        ticks++;
+        for (Duty duty : duties) {
+            int period = duty.relay().needed() ? OFTEN_TICKS : duty.periodTicks();
+            if ((ticks + duty.phase()) % period == 0) {
+                duty.relay().pull();
+            }
+        }
+        lagSeconds.set(lagMillis() / 1e3);
+        backlogSends.set((double) backlog());
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Background;
+import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.store.api.Branch;
+import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Send;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Every merchant's prices. A shard keeps those of all its merchants under one owner, its shelf, so
+ * that one query can read the products of many merchants and one scan can walk them all.
+ */
+final class Catalog {
+    private record Shelf(String owner, PriceCopy copy, PriceFeed feed, ReadThrough readThrough) {}
+
+    private final Placement placement;
+    private final List<Shelf> shelves = new ArrayList<>();
+    private final Gauge held;
+    private final Gauge ageSeconds;
+
+    Catalog(Node node, PricingSettings settings) {
+        held = Gauge.builder()
+                .name("tallowpay_catalog_prices")
+                .help("Prices in this node's copy of the catalog")
+                .register(node.metrics());
+        ageSeconds = Gauge.builder()
+                .name("tallowpay_catalog_age_seconds")
+                .help("Time since the least recently confirmed part of the copy was known to be current")
+                .register(node.metrics());
+        Counter reads = Counter.builder()
+                .name("tallowpay_catalog_reads_total")
+                .help("Queries for prices that the copy could not give")
+                .register(node.metrics());
+
+        placement = new Placement(node.roster().shards());
+        Background store = new Background(node, Flow.PRICE_FEED);
+        for (int shard = 0; shard < placement.shards(); shard++) {
+            String owner = shelfOwner(shard);
+            PriceCopy copy = new PriceCopy(node.loop(), settings.tableBytes() / placement.shards());
+            shelves.add(new Shelf(
+                    owner,
+                    copy,
+                    new PriceFeed(node.loop(), store, shard, copy),
+                    new ReadThrough(node.loop(), store, shard, owner, copy, settings.prefetchRows(), reads)));
+        }
+        node.loop().every(PriceFeed.PERIOD, this::poll);
+    }
+
+    /** The shelf is on the merchant's own shard, so the price is there in the same atomic step as the key. */
+    void setPrice(Exchange exchange) {
+        String merchant = Party.MERCHANT.id(exchange.request().getCaller());
+        SetPrice change = exchange.request().getSetPrice();
+        Mutation.Put.Builder put = Mutation.Put.newBuilder()
+                .setRow(Product.name(merchant, change.getSku()))
+                .setNumber(change.getPrice())
+                .setPublish(true);
+        Send.Builder toShelf = Send.newBuilder()
+                .setOwner(shelf(merchant).owner())
+                .addMutations(Mutation.newBuilder().setPut(put));
+        exchange.write(
+                (response, _) -> response.setPriceSet(change),
+                Branch.newBuilder().addSends(toShelf));
+    }
+
+    /**
+     * From the copy if it has them all and is current. While the store is not answering, an older copy
+     * will do. A product is called unknown only by a read made after this call.
+     */
+    void lookUp(String merchant, List<String> skus, Consumer<Lookup> done) {
+        Shelf shelf = shelf(merchant);
+        List<String> products = Product.names(merchant, skus);
+        shelf.feed().wanted();
+        Lookup.Prices copied = shelf.copy().find(products);
+        if (copied != null && (shelf.copy().current() || shelf.feed().struggling())) {
+            done.accept(copied);
+            return;
+        }
+        shelf.readThrough().read(products, lookup -> {
+            Lookup.Prices fallback =
+                    lookup instanceof Lookup.Failed ? shelf.copy().find(products) : null;
+            done.accept(fallback != null ? fallback : lookup);
+        });
+    }
+
+    /** From a read made after this call. */
+    void readAfresh(String merchant, List<String> skus, Consumer<Lookup> done) {
+        shelf(merchant).readThrough().read(Product.names(merchant, skus), done);
+    }
+
+    long pricesHeld() {
+        return shelves.stream().mapToLong(shelf -> shelf.copy().size()).sum();
+    }
+
+    Duration oldestCopy() {
+        return shelves.stream()
+                .map(shelf -> shelf.copy().age())
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** All shards in one turn, so that polling wakes this node once. */
+    private void poll() {
+        held.set((double) pricesHeld());
+        ageSeconds.set(oldestCopy().toMillis() / 1e3);
+        shelves.forEach(shelf -> shelf.feed().pollIfDue());
+    }
+
+    private Shelf shelf(String merchant) {
+        return shelves.get(placement.shardOf(Party.MERCHANT.subject(merchant)));
+    }
+
+    /** The first of catalog:0, catalog:1, ... that lives on the shard. Part of the on-disk format. */
+    private String shelfOwner(int shard) {
+        for (int n = 0; ; n++) {
+            if (placement.shardOf("catalog:" + n) == shard) {
+                return "catalog:" + n;
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
+import java.time.Duration;
+
+/** The result of asking for some products' prices. */
+sealed interface Lookup {
+    /**
+     * @param each in the order asked for
+     * @param asOf none of these had been replaced at this instant. It is when a read was sent, not
+     *     when it was answered: an answer may have spent any time in a frozen node's socket.
+     * @param afresh whether they were read from the store after they were asked for
+     */
+    record Prices(long[] each, long asOf, boolean afresh) implements Lookup {
+        /** The promise is that a price replaced longer ago than this is never used. */
+        private static final Duration PROMISE = Duration.ofSeconds(30);
+
+        /** Pricing stops earlier, to leave a checkout time to reach the store. */
+        private static final Duration MAX_AGE = Duration.ofSeconds(25);
+
+        static boolean tooOld(long asOf, long now) {
+            return now - asOf > MAX_AGE.toNanos();
+        }
+
+        /** A write at these prices must reach the log by then, whatever its caller's deadline. */
+        Deadline useBy() {
+            return new Deadline(asOf + PROMISE.toNanos());
+        }
+    }
+
+    record Unknown(String sku) implements Lookup {
+        Rejection rejection() {
+            return Rejection.newBuilder()
+                    .setReason(Rejection.Reason.UNKNOWN_PRODUCT)
+                    .setSubject(sku)
+                    .build();
+        }
+    }
+
+    record Failed(Cause cause) implements Lookup {}
+}

@@ -1,0 +1,133 @@
+package dev.tallowpay.pricing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.store.api.Change;
+import dev.tallowpay.store.api.Changes;
+import dev.tallowpay.store.api.Row;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of some or all of one shard's prices.
+ *
+ * <p>The invariant: every price held was in force at {@code position} in the shard's changes or later,
+ * and at the instant {@code asOf} the shard had not passed that position. So no price held was
+ * replaced before {@code asOf}.
+ */
+final class PriceCopy {
+    private static final Duration CURRENT = Duration.ofSeconds(1);
+    private static final long NOWHERE = -1;
+
+    private final Clock clock;
+    private final PriceTable table;
+    private long position = NOWHERE;
+    private long asOf;
+    private String prefetchedThrough = "";
+    private boolean prefetchedAll;
+
+    PriceCopy(Clock clock, long maxBytes) {
+        this.clock = clock;
+        table = new PriceTable(maxBytes);
+    }
+
+    /** Null if any is missing, or the copy is too old to use. */
+    Lookup.@Nullable Prices find(List<String> products) {
+        if (Lookup.Prices.tooOld(asOf, clock.nanos())) {
+            return null;
+        }
+        long[] prices = new long[products.size()];
+        for (int i = 0; i < prices.length; i++) {
+            prices[i] = table.get(products.get(i).getBytes(UTF_8));
+            if (prices[i] == PriceTable.ABSENT) {
+                return null;
+            }
+        }
+        return new Lookup.Prices(prices, asOf, false);
+    }
+
+    /** False until the first read: there is nothing to keep up to date. */
+    boolean started() {
+        return position != NOWHERE;
+    }
+
+    long position() {
+        return position;
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    Duration age() {
+        return started() ? Duration.ofNanos(clock.nanos() - asOf) : Duration.ZERO;
+    }
+
+    boolean current() {
+        return clock.nanos() - asOf < CURRENT.toNanos();
+    }
+
+    /** The row after which to prefetch; null if there is nothing left to fetch, or no room for it. */
+    @Nullable
+    String prefetchAfter() {
+        return prefetchedAll || table.full() ? null : prefetchedThrough;
+    }
+
+    /** Takes the answer to a poll from {@link #position}. */
+    void follow(Changes changes, long sentAt) {
+        if (changes.getReset()) {
+            table.clear();
+            prefetchedThrough = "";
+            prefetchedAll = false;
+        }
+        for (Change change : changes.getChangesList()) {
+            put(change.getRow(), !table.full());
+        }
+        position = changes.getPosition();
+        if (!changes.getMore()) {
+            confirm(sentAt);
+        }
+    }
+
+    /**
+     * Whether rows read at this position may be kept. If the feed has overtaken the read, it may have
+     * passed a change to one of them, and would never correct it.
+     */
+    boolean accepts(long readPosition, long sentAt) {
+        if (!started()) {
+            position = readPosition;
+            asOf = sentAt;
+        } else if (readPosition == position) {
+            confirm(sentAt);
+        }
+        return readPosition >= position;
+    }
+
+    /** Only for a read that {@link #accepts} allowed. */
+    void keep(Row row) {
+        put(row, true);
+    }
+
+    /** Only for a read that {@link #accepts} allowed. */
+    void keepPrefetched(String after, List<Row> rows, boolean more) {
+        for (Row row : rows) {
+            put(row, !table.full());
+        }
+        if (after.equals(prefetchedThrough)) {
+            prefetchedThrough = rows.isEmpty() ? after : rows.getLast().getName();
+            prefetchedAll = !more;
+        }
+    }
+
+    private void put(Row row, boolean admit) {
+        table.put(row.getName().getBytes(UTF_8), row.getNumber(), admit);
+    }
+
+    private void confirm(long sentAt) {
+        if (sentAt - asOf > 0) {
+            asOf = sentAt;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Background;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.store.api.Changes;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.Tail;
+import java.time.Duration;
+
+/** Keeps the copy of one shard's prices up to date, at a cost that follows its use. */
+final class PriceFeed {
+    /** With a poll's round trip, this stays under the second in which a change must be seen. */
+    static final Duration PERIOD = Duration.ofMillis(700);
+
+    /** A copy that nobody has asked since the last poll is only kept young enough to ride out an outage. */
+    private static final Duration IDLE_AGE = Duration.ofSeconds(5);
+
+    private static final Duration SLOW_POLL = Duration.ofMillis(200);
+
+    private final Clock clock;
+    private final Background store;
+    private final int shard;
+    private final PriceCopy copy;
+    private boolean wanted;
+    private boolean polling;
+    private boolean failed;
+    private long sentAt;
+
+    PriceFeed(Clock clock, Background store, int shard, PriceCopy copy) {
+        this.clock = clock;
+        this.store = store;
+        this.shard = shard;
+        this.copy = copy;
+    }
+
+    void wanted() {
+        wanted = true;
+    }
+
+    /** Whether the shard is not answering, so that a caller would wait for it in vain. */
+    boolean struggling() {
+        return failed || (polling && clock.nanos() - sentAt > SLOW_POLL.toNanos());
+    }
+
+    void pollIfDue() {
+        if (copy.started() && !polling && (wanted || failed || copy.age().compareTo(IDLE_AGE) > 0)) {
+            wanted = false;
+            poll();
+        }
+    }
+
+    private void poll() {
+        polling = true;
+        sentAt = clock.nanos();
+        Tail.Builder tail = Tail.newBuilder().setAfter(copy.position()).setLimit(StoreLimits.PAGE_ITEMS);
+        store.ask(shard, StoreRequest.newBuilder().setTail(tail), answer -> answered(answer.getChanges()), _ -> {
+            polling = false;
+            failed = true;
+        });
+    }
+
+    private void answered(Changes changes) {
+        polling = false;
+        failed = false;
+        copy.follow(changes, sentAt);
+        if (changes.getMore()) {
+            poll();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Digests;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+
+/**
+ * Prices by product name, at 16 bytes each and with no object for the collector to trace. It grows
+ * to a fixed size, and from then on a new product may push out another.
+ *
+ * <p>A slot holds 88 bits of a salted SHA-256 of the name and 40 bits of price. A look-up compares at
+ * most 32 slots, so it finds another product's price with a chance below 10^-24, and nobody who lacks
+ * the salt can do better.
+ */
+final class PriceTable {
+    /** Prices are positive. */
+    static final long ABSENT = 0;
+
+    private static final int SLOT_BYTES = 2 * Long.BYTES;
+    private static final long PRICE_MASK = (1L << 40) - 1;
+
+    /** An entry is within this many slots of its home. Slots are never emptied, so a search ends at an empty one. */
+    private static final int WINDOW = 32;
+
+    private final byte[] salt = new byte[16];
+    private final int maxSlots;
+
+    /** Pairs: the digest's first 64 bits; 24 more and the price. The last window runs past the last home. */
+    private long[] words = new long[2 * WINDOW];
+
+    private int homes = 1;
+    private int size;
+    private int evictions;
+
+    PriceTable(long maxBytes) {
+        maxSlots = Math.clamp(maxBytes / SLOT_BYTES, WINDOW, 1 << 28);
+        new SecureRandom().nextBytes(salt);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Whether more products would now and then push out others. */
+    boolean full() {
+        return crowded() && slots() == maxSlots;
+    }
+
+    long get(byte[] name) {
+        ByteBuffer digest = digest(name);
+        int at = find(digest.getLong(), digest.getLong());
+        return at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
+    }
+
+    /** @param admit whether to add the product if it is not held; one that is held is always updated */
+    void put(byte[] name, long price, boolean admit) {
+        ByteBuffer digest = digest(name);
+        long high = digest.getLong();
+        long low = (digest.getLong() & ~PRICE_MASK) | price;
+        int at = find(high, low);
+        if (at >= 0 && words[at + 1] != 0) {
+            words[at + 1] = low;
+        } else if (admit) {
+            if (crowded() && slots() < maxSlots) {
+                grow();
+            }
+            insert(high, low);
+        }
+    }
+
+    void clear() {
+        words = new long[words.length];
+        size = 0;
+    }
+
+    private ByteBuffer digest(byte[] name) {
+        return ByteBuffer.wrap(Digests.sha256(salt, name));
+    }
+
+    /** The index of the product's slot, or else of the empty slot where it belongs, or else -1. */
+    private int find(long high, long low) {
+        int home = home(high);
+        for (int at = home; at < home + 2 * WINDOW; at += 2) {
+            if (words[at + 1] == 0 || (words[at] == high && ((words[at + 1] ^ low) & ~PRICE_MASK) == 0)) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    private void insert(long high, long low) {
+        int at = find(high, low);
+        if (at < 0) {
+            at = home(high) + 2 * Math.floorMod(evictions++, WINDOW);
+        } else {
+            size++;
+        }
+        words[at] = high;
+        words[at + 1] = low;
+    }
+
+    private void grow() {
+        long[] old = words;
+        int slots = Math.min(maxSlots, slots() * 2);
+        words = new long[2 * slots];
+        homes = slots - WINDOW + 1;
+        size = 0;
+        for (int at = 0; at < old.length; at += 2) {
+            if (old[at + 1] != 0) {
+                insert(old[at], old[at + 1]);
+            }
+        }
+    }
+
+    private int home(long high) {
+        return 2 * (int) Math.unsignedMultiplyHigh(high, homes);
+    }
+
+    private int slots() {
+        return words.length / 2;
+    }
+
+    /** A table that can still grow does so at half full, before any window is likely to overflow. */
+    private boolean crowded() {
+        return size >= slots() * (slots() < maxSlots ? 0.5 : 0.8);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.rpc.Tier;
+import java.util.Map;
+
+/** A pricing-and-cart node. It holds a copy of the catalog and nothing else; what is not its own goes on to the ledger. */
+public final class PricingRole implements Role {
+    private final Node node;
+    private final Service ledger;
+    private final Catalog catalog;
+    private final Baskets baskets;
+    private final Carts carts;
+
+    private PricingRole(Node node, PricingSettings settings) {
+        this.node = node;
+        ledger = node.dependency(Tier.LEDGER);
+        catalog = new Catalog(node, settings);
+        baskets = new Baskets(catalog, ledger);
+        carts = new Carts(catalog);
+    }
+
+    public static Role start(Node node) {
+        return start(node, PricingSettings.forHeap(Runtime.getRuntime().maxMemory()));
+    }
+
+    public static Role start(Node node, PricingSettings settings) {
+        PricingRole role = new PricingRole(node, settings);
+        Service store = node.dependency(Tier.STORE);
+        node.serve((call, done) -> role.handle(new Exchange(call, call.as(Request.parser()), store, done)));
+        node.advertise(Standing.SERVING);
+        return role;
+    }
+
+    private void handle(Exchange exchange) {
+        Request request = exchange.request();
+        switch (request.getOperationCase()) {
+            case SET_PRICE -> catalog.setPrice(exchange);
+            case QUOTE -> baskets.quote(exchange);
+            case CHECKOUT -> baskets.checkout(exchange);
+            case ADD_TO_CART -> carts.add(exchange);
+            case REMOVE_FROM_CART -> Carts.remove(exchange);
+            case READ_CART -> Carts.read(exchange);
+            case REFUND, TOP_UP, READ_ACCOUNT, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY ->
+                ledger.call(exchange.call(), exchange.done());
+            case PRICED_CHECKOUT, OPERATION_NOT_SET ->
+                throw new IllegalStateException("not a caller's operation: " + request.getOperationCase());
+        }
+    }
+
+    @Override
+    public boolean ready() {
+        return true;
+    }
+
+    @Override
+    public Map<String, Object> status() {
+        return Map.of(
+                "prices_held",
+                catalog.pricesHeld(),
+                "oldest_copy_ms",
+                catalog.oldestCopy().toMillis());
+    }
+
+    @Override
+    public void stop(Runnable stopped) {
+        node.advertise(Standing.DRAINING);
+        stopped.run();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Background;
+import dev.tallowpay.domain.Ops;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.store.api.Findings;
+import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Query;
+import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.StoreRequest;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads prices from one shard, one query at a time. Whoever asks meanwhile shares the next query and
+ * never the one in flight, which may have been answered before the price that they were told of was set.
+ *
+ * <p>Each query also brings back the next few rows of the shelf. So a busy node soon has the whole
+ * catalog, and a quiet one does not pay for it.
+ */
+final class ReadThrough {
+    private static final int MAX_WAITERS = 2000;
+
+    /** A query takes no further waiter once it names this many products. */
+    private static final int QUERY_PRODUCTS = 400;
+
+    private record Waiter(List<String> products, Consumer<Lookup> done) {}
+
+    private final Loop loop;
+    private final Background store;
+    private final int shard;
+    private final String owner;
+    private final PriceCopy copy;
+    private final int prefetchRows;
+    private final Counter reads;
+    private final Queue<Waiter> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    ReadThrough(Loop loop, Background store, int shard, String owner, PriceCopy copy, int prefetchRows, Counter reads) {
+        this.loop = loop;
+        this.store = store;
+        this.shard = shard;
+        this.owner = owner;
+        this.copy = copy;
+        this.prefetchRows = prefetchRows;
+        this.reads = reads;
+    }
+
+    void read(List<String> products, Consumer<Lookup> done) {
+        if (waiting.size() == MAX_WAITERS) {
+            done.accept(new Lookup.Failed(Cause.OVERLOADED));
+            return;
+        }
+        waiting.add(new Waiter(products, done));
+        if (!busy) {
+            busy = true;
+            loop.atEndOfTurn(this::query);
+        }
+    }
+
+    private void query() {
+        List<Waiter> served = new ArrayList<>();
+        Set<String> products = new LinkedHashSet<>();
+        while (!waiting.isEmpty() && products.size() < QUERY_PRODUCTS) {
+            served.add(waiting.remove());
+            products.addAll(served.getLast().products());
+        }
+        Query.Builder query = Query.newBuilder().setOwner(owner);
+        products.forEach(product -> query.addReads(Read.newBuilder().setRow(product)));
+        String prefetchAfter = prefetchRows > 0 ? copy.prefetchAfter() : null;
+        if (prefetchAfter != null) {
+            query.addReads(Ops.scan("", prefetchAfter, prefetchRows));
+        }
+        long sentAt = loop.nanos();
+        reads.inc();
+        store.ask(
+                shard,
+                StoreRequest.newBuilder().setQuery(query),
+                answer -> {
+                    Map<String, Long> prices = absorb(answer.getFindings(), products.size(), prefetchAfter, sentAt);
+                    served.forEach(waiter -> waiter.done().accept(lookUp(waiter.products(), prices, sentAt)));
+                    next();
+                },
+                cause -> {
+                    // Those who came since would fare no better, and have waited long enough.
+                    served.addAll(waiting);
+                    waiting.clear();
+                    served.forEach(waiter -> waiter.done().accept(new Lookup.Failed(cause)));
+                    next();
+                });
+    }
+
+    private void next() {
+        busy = !waiting.isEmpty();
+        if (busy) {
+            loop.atEndOfTurn(this::query);
+        }
+    }
+
+    private Map<String, Long> absorb(Findings findings, int products, @Nullable String prefetchAfter, long sentAt) {
+        boolean keep = copy.accepts(findings.getChangesPosition(), sentAt);
+        Map<String, Long> prices = new HashMap<>();
+        for (Found found : findings.getFoundList().subList(0, products)) {
+            for (Row row : found.getRowsList()) {
+                prices.put(row.getName(), row.getNumber());
+                if (keep) {
+                    copy.keep(row);
+                }
+            }
+        }
+        if (keep && prefetchAfter != null) {
+            Found page = findings.getFound(products);
+            copy.keepPrefetched(prefetchAfter, page.getRowsList(), page.getMore());
+        }
+        return prices;
+    }
+
+    private Lookup lookUp(List<String> products, Map<String, Long> found, long sentAt) {
+        if (Lookup.Prices.tooOld(sentAt, loop.nanos())) {
+            return new Lookup.Failed(Cause.EXPIRED);
+        }
+        long[] prices = new long[products.size()];
+        for (int i = 0; i < prices.length; i++) {
+            Long price = found.get(products.get(i));
+            if (price == null) {
+                return new Lookup.Unknown(Product.sku(products.get(i)));
+            }
+            prices[i] = price;
+        }
+        return new Lookup.Prices(prices, sentAt, true);
+    }
+}

@@ -25,7 +25,7 @@ public final class LedgerRole implements Role {
         settlement = new Settlement(node);
     }
 
-    /** @param openingCredit the balance of a shopper whose account has not moved yet */
+    /** Starts serving. {@code openingCredit} is the balance of a shopper whose account has not moved yet. */
     public static Role start(Node node, long openingCredit) {
         if (openingCredit < 0 || openingCredit > Limits.MAX_AMOUNT) {
             throw new IllegalArgumentException("the opening credit must be from 0 to " + Limits.MAX_AMOUNT);

@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Pull;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipts;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.time.Duration;
@@ -94,6 +95,8 @@ final class Relay {
             lagMillis = Math.max(lagMillis, stream.getOldestAgeMillis());
             backlog += stream.getSends();
         }
+        // A large answer may have left whole streams out.
+        moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
             deliver(parcel, streams.getOrDefault(parcel.getDestination(), Backlog.getDefaultInstance()));
         }

@@ -8,6 +8,8 @@ import java.time.Duration;
 /** The result of asking for some products' prices. */
 sealed interface Lookup {
     /**
+     * A price for every product.
+     *
      * @param each in the order asked for
      * @param asOf none of these had been replaced at this instant. It is when a read was sent, not
      *     when it was answered: an answer may have spent any time in a frozen node's socket.

@@ -17,7 +17,9 @@ public enum Cause {
     /** The call is a retry, and the retry budget is spent. */
     RETRY_BUDGET;
 
+    private final String label = name().toLowerCase(Locale.ROOT);
+
     public String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

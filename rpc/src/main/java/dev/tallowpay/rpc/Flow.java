@@ -24,6 +24,7 @@ public enum Flow {
     /** Pricing nodes reading the catalog: the feed, and read-through for a product they lack. */
     PRICE_FEED(40, false);
 
+    private final String label = name().toLowerCase(Locale.ROOT);
     private final Duration queueTarget;
     private final boolean live;
 
@@ -43,6 +44,6 @@ public enum Flow {
     }
 
     public String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

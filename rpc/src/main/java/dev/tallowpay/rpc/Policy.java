@@ -16,4 +16,7 @@ public interface Policy {
      * not yet checked, and with the time it waited in the socket in its feedback.
      */
     Service inbound(Node node, Service handler);
+
+    /** Whether routes avoid a peer that is connected but has stopped answering pings. */
+    default boolean heedsSilence() { return true; }
 }

@@ -9,8 +9,10 @@ public enum Tier {
     LEDGER,
     STORE;
 
+    private final String label = name().toLowerCase(Locale.ROOT);
+
     /** The name used in files, metrics and node names. */
     public String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

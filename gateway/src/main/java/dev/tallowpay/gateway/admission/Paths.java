@@ -1,0 +1,33 @@
+package dev.tallowpay.gateway.admission;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.RateMeter;
+import dev.tallowpay.rpc.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's paths, each made when it is first used. */
+final class Paths {
+    private final Clock clock;
+    private final double ownShare;
+    private final EdgeMetrics metrics;
+    private final RateMeter firstAttempts;
+    private final @Nullable Path[][] paths;
+
+    Paths(Clock clock, int shards, double ownShare, EdgeMetrics metrics) {
+        this.clock = clock;
+        this.ownShare = ownShare;
+        this.metrics = metrics;
+        this.firstAttempts = new RateMeter(clock.nanos());
+        this.paths = new Path[Flow.values().length][shards];
+    }
+
+    Path of(Flow flow, int shard) {
+        Path path = paths[flow.ordinal()][shard];
+        if (path == null) {
+            path = new Path(clock, firstAttempts, ownShare);
+            paths[flow.ordinal()][shard] = path;
+            metrics.watch(flow, shard, path);
+        }
+        return path;
+    }
+}

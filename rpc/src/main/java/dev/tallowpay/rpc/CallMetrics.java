@@ -1,0 +1,54 @@
+package dev.tallowpay.rpc;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Arrays;
+
+/** Counts the calls that a node serves and makes, under any policy. */
+final class CallMetrics {
+    private final Counter served;
+    private final Counter made;
+    private final Counter unanswered;
+
+    CallMetrics(PrometheusRegistry registry) {
+        served = counter(registry, "tallowpay_calls_received_total", "Calls that reached this node. First attempts are its organic demand.", "flow", "attempt");
+        made = counter(registry, "tallowpay_calls_made_total", "Calls that this node asked another tier for, sent or not.", "to", "flow");
+        unanswered = counter(registry, "tallowpay_calls_unanswered_total", "Calls to another tier that were refused or ended unknown.", "to", "flow", "outcome", "cause");
+    }
+
+    Service countServed(Service handler) {
+        CounterDataPoint[] firsts = byFlow("first");
+        CounterDataPoint[] retries = byFlow("retry");
+        return (call, done) -> {
+            CallContext context = call.context();
+            (context.retry() ? retries : firsts)[context.flow().ordinal()].inc();
+            handler.call(call, done);
+        };
+    }
+
+    Service countMade(Tier to, Flow flow, Service route) {
+        String tier = to.label();
+        String flowLabel = flow.label();
+        CounterDataPoint calls = made.labelValues(tier, flowLabel);
+        return (call, done) -> {
+            calls.inc();
+            route.call(call, reply -> {
+                switch (reply) {
+                    case Reply.Answer _ -> {}
+                    case Reply.Refused(Cause cause) -> unanswered.labelValues(tier, flowLabel, "refused", cause.label()).inc();
+                    case Reply.Unknown(Cause cause) -> unanswered.labelValues(tier, flowLabel, "unknown", cause.label()).inc();
+                }
+                done.accept(reply);
+            });
+        };
+    }
+
+    private CounterDataPoint[] byFlow(String attempt) {
+        return Arrays.stream(Flow.values()).map(flow -> served.labelValues(flow.label(), attempt)).toArray(CounterDataPoint[]::new);
+    }
+
+    private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
+        return Counter.builder().name(name).help(help).labelNames(labels).withoutExemplars().register(registry);
+    }
+}

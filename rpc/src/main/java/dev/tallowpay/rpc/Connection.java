@@ -1,0 +1,108 @@
+package dev.tallowpay.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Frames over one socket. All that a turn writes to it is gathered in one buffer and sent together. */
+abstract class Connection extends ByteToMessageDecoder {
+    private static final System.Logger LOG = System.getLogger(Connection.class.getName());
+    private static final int MAX_STRANGER_FRAME_BYTES = 128;
+    private static final int MAX_FRAME_BYTES = Messenger.MAX_BYTES + 128;
+    private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(Messenger.MAX_BYTES / 2, Messenger.MAX_BYTES);
+
+    private final TurnLoop loop;
+    private final Channel channel;
+    private final Runnable flush = this::flush;
+    private @Nullable ByteBuf gathered;
+    private boolean trusted;
+
+    Connection(TurnLoop loop, Channel channel) {
+        this.loop = loop;
+        this.channel = channel;
+    }
+
+    /** Called for each frame; it must check {@link #trusted} itself. */
+    abstract void received(Frame frame);
+
+    final void attach(@Nullable SslContext tls) {
+        channel.config().setWriteBufferWaterMark(BACKLOG);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(this);
+    }
+
+    final void trust() { trusted = true; }
+
+    final boolean trusted() { return trusted; }
+
+    /** False while the peer is far behind with reading, and once the socket has closed. */
+    final boolean writable() { return channel.isWritable(); }
+
+    final void send(Frame frame) {
+        ByteBuf out = gathered;
+        if (out == null) {
+            out = channel.alloc().ioBuffer(2048);
+            gathered = out;
+            loop.atEndOfTurn(flush);
+        }
+        int start = out.writerIndex();
+        frame.writeTo(out.writeInt(0));
+        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+    }
+
+    final void close() {
+        flush();
+        channel.close();
+    }
+
+    final void reject(String reason) {
+        LOG.log(Level.WARNING, "closing the link with {0}: {1}", channel.remoteAddress(), reason);
+        channel.close();
+    }
+
+    private void flush() {
+        ByteBuf out = gathered;
+        if (out != null) {
+            gathered = null;
+            channel.writeAndFlush(out);
+        }
+    }
+
+    @Override
+    protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        while (in.readableBytes() >= Integer.BYTES && channel.isOpen()) {
+            int length = in.getInt(in.readerIndex());
+            if (length < 1 || length > (trusted ? MAX_FRAME_BYTES : MAX_STRANGER_FRAME_BYTES)) {
+                throw new CorruptedFrameException("a frame of " + length + " bytes");
+            }
+            if (in.readableBytes() - Integer.BYTES < length) {
+                return;
+            }
+            Frame frame = Frame.readFrom(in.skipBytes(Integer.BYTES).readSlice(length));
+            try {
+                received(frame);
+            } catch (RuntimeException | Error bug) {
+                loop.report(bug);
+            }
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            reject(cause.toString());
+        }
+    }
+}

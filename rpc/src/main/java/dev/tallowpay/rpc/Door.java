@@ -1,0 +1,63 @@
+package dev.tallowpay.rpc;
+
+import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.overload.StaleWorkFilter;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a call must pass before a node starts its handler: the deadline, the queue's bound and the retry budget. */
+final class Door implements Service {
+    /**
+     * The gateways have already held retries to the share. What reaches one node of many is a random
+     * part of that, so it enforces the share with room for chance.
+     */
+    private static final double CHANCE_MARGIN = 1.1;
+
+    private final Node node;
+    private final Service handler;
+    private final StaleWorkFilter staleWork;
+    private final RetryBudget[] budgets;
+    private final Counter shed;
+
+    Door(Node node, Service handler) {
+        this.node = node;
+        this.handler = handler;
+        this.staleWork = new StaleWorkFilter(node.loop());
+        this.budgets = Arrays.stream(Flow.values()).map(flow -> new RetryBudget(node.loop())).toArray(RetryBudget[]::new);
+        this.shed = Counter.builder().name("tallowpay_calls_shed_total").help("Calls that this node refused without starting them.").labelNames("flow", "cause").withoutExemplars().register(node.metrics());
+    }
+
+    @Override
+    public void call(Call call, Consumer<Reply> done) {
+        CallContext context = call.context();
+        long now = node.loop().nanos();
+        Cause objection = objection(context, now);
+        if (objection == null) {
+            node.observer().started(WorkObserver.Work.HANDLER, context, now);
+            handler.call(call, done);
+        } else {
+            shed.labelValues(context.flow().label(), objection.label()).inc();
+            done.accept(new Reply.Refused(objection));
+        }
+    }
+
+    private @Nullable Cause objection(CallContext context, long now) {
+        if (context.deadline().expiredAt(now)) {
+            return Cause.EXPIRED;
+        }
+        if (!context.flow().live()) {
+            return null;
+        }
+        if (staleWork.shouldDrop(context.feedback().queuedNanos())) {
+            return Cause.OVERLOADED;
+        }
+        RetryBudget budget = budgets[context.flow().ordinal()];
+        if (!context.retry()) {
+            budget.fund(context.feedback().retryShare() * CHANCE_MARGIN);
+            return null;
+        }
+        return context.probe() || budget.admitBooked() ? null : Cause.RETRY_BUDGET;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tallowpay.rpc;
+
+import dev.tallowpay.overload.Admission;
+import dev.tallowpay.overload.Gate;
+import java.util.function.Consumer;
+
+/** Puts a {@link Gate} in front of a route, and tells it how each call ended. */
+record GatedRoute(Gate gate, Service wire) implements Service {
+    private static final Reply STALLED = new Reply.Refused(Cause.STALLED);
+    private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
+    private static final Reply UNFAIR = new Reply.Refused(Cause.UNFAIR);
+
+    @Override
+    public void call(Call call, Consumer<Reply> done) {
+        switch (gate.enter(call.context().claim(), call.context().probe())) {
+            case Gate.Permit permit -> send(call, permit, done);
+            case Admission.Refusal.STALLED -> done.accept(STALLED);
+            case Admission.Refusal.OVERLOADED -> done.accept(OVERLOADED);
+            case Admission.Refusal.UNFAIR -> done.accept(UNFAIR);
+        }
+    }
+
+    private void send(Call call, Gate.Permit permit, Consumer<Reply> done) {
+        Feedback feedback = call.context().feedback();
+        long queuedBefore = feedback.queuedNanos();
+        wire.call(permit.probe() ? new Call(call.context().asProbe(), call.shard(), call.body()) : call, reply -> {
+            switch (reply) {
+                case Reply.Answer _ -> permit.answered(feedback.queuedNanos() - queuedBefore);
+                case Reply.Refused(Cause cause) when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET -> permit.shed();
+                default -> permit.failed();
+            }
+            done.accept(reply);
+        });
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tallowpay.rpc;
+
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Mutual proof of the cluster's secret: hello with a nonce, the callee's proof with a second nonce,
+ * the caller's proof. Both names are signed, so a proof is worthless on any other connection.
+ */
+final class Handshake {
+    static final int VERSION = 1;
+    static final int NONCE_BYTES = 16;
+
+    /** The two ends of a connection. */
+    enum Side { CALLER, CALLEE }
+
+    private final SecureRandom random = new SecureRandom();
+    private final Mac mac;
+
+    Handshake(byte[] secret) {
+        try {
+            mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(secret, "HmacSHA256"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every Java platform has HmacSHA256", e);
+        }
+    }
+
+    byte[] nonce() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        return nonce;
+    }
+
+    byte[] sign(Side signer, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
+        String names = String.join(" ", signer.name(), hello.tier().label(), Integer.toString(hello.index()), callee.name(), "");
+        mac.update(names.getBytes(StandardCharsets.UTF_8));
+        mac.update(hello.nonce());
+        return mac.doFinal(calleeNonce);
+    }
+
+    boolean verify(byte[] signature, Side signer, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
+        return MessageDigest.isEqual(signature, sign(signer, hello, callee, calleeNonce));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+
+/**
+ * Decides when to ping a peer, and when it has gone silent. Every frame from the peer is a sign of
+ * life, so a busy link needs no pings and an idle one very few.
+ */
+final class Heartbeat {
+    private static final long OVERDUE_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long SILENT_NANOS = Duration.ofMillis(90).toNanos();
+
+    private long heardAt;
+    private boolean expecting;
+    private long expectingSince;
+    private boolean pinged;
+    private long unansweredNanos;
+    private long usualRoundTripNanos;
+
+    Heartbeat(long now) { heardAt = now; }
+
+    void sent(long now) {
+        if (!expecting) {
+            expecting = true;
+            expectingSince = now;
+        }
+    }
+
+    void heard(long now) {
+        heardAt = now;
+        expecting = false;
+        pinged = false;
+        unansweredNanos = 0;
+    }
+
+    /** Lets a distant peer take longer. One slow pong, as after a pause, adds little. */
+    void roundTrip(long nanos) {
+        usualRoundTripNanos += (Math.min(nanos, usualRoundTripNanos + 2 * SILENT_NANOS) - usualRoundTripNanos) / 4;
+    }
+
+    /**
+     * Returns whether to ping now.
+     *
+     * @param awakeNanos the time since the last tick, less any for which this node was itself paused
+     */
+    boolean tick(long now, long awakeNanos) {
+        if (pinged) {
+            unansweredNanos += awakeNanos;
+            return false;
+        }
+        pinged = expecting ? now - expectingSince > OVERDUE_NANOS : now - heardAt > IDLE_NANOS;
+        return pinged;
+    }
+
+    boolean silent() { return unansweredNanos > SILENT_NANOS + usualRoundTripNanos; }
+
+    long unansweredNanos() { return unansweredNanos; }
+}

@@ -1,0 +1,91 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's way to one peer, across any number of connections.
+ *
+ * <p>After a partition TCP may sit out a backoff as long as the partition itself. So a silent link
+ * keeps dialling afresh, and takes whichever connection speaks first.
+ */
+final class Link {
+    private static final long REDIAL_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long SILENCE_BEFORE_DIAL_NANOS = Duration.ofMillis(400).toNanos();
+    private static final long HANDSHAKE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A peer that has been gone this long is dialled less often; it may be a spare slot. */
+    private static final long LONG_GONE_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private static final long SLOW_REDIAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final Peer peer;
+    private final Function<Link, Outgoing> dialer;
+    private @Nullable Outgoing current;
+    private @Nullable Outgoing dialling;
+    private long dialledAt;
+    private long establishedAt;
+    private long lastWorkedAt;
+    private boolean firstDial = true;
+
+    Link(Peer peer, Function<Link, Outgoing> dialer, long now) {
+        this.peer = peer;
+        this.dialer = dialer;
+        this.lastWorkedAt = now;
+        this.dialledAt = now - SLOW_REDIAL_NANOS;
+    }
+
+    Peer peer() { return peer; }
+
+    /** The connection, if it can take more bytes. */
+    @Nullable Outgoing open() { return current != null && current.writable() ? current : null; }
+
+    /** Whether nothing is known about the peer yet, for better or worse. */
+    boolean untried() { return firstDial; }
+
+    long establishedAt() { return establishedAt; }
+
+    void tick(long now, long awakeNanos) {
+        if (current != null) {
+            current.tick(now, awakeNanos);
+        }
+        if (current != null && current.heartbeat().unansweredNanos() < SILENCE_BEFORE_DIAL_NANOS) {
+            lastWorkedAt = now;
+            abandonDial();
+        } else if (dialling != null) {
+            if (now - dialledAt > HANDSHAKE_NANOS) {
+                abandonDial();
+            }
+        } else if (now - dialledAt >= (now - lastWorkedAt > LONG_GONE_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
+            dialledAt = now;
+            dialling = dialer.apply(this);
+        }
+    }
+
+    void established(Outgoing connection, long now) {
+        Outgoing replaced = current;
+        current = connection;
+        dialling = null;
+        firstDial = false;
+        establishedAt = now;
+        if (replaced != null) {
+            replaced.close();
+        }
+    }
+
+    void closed(Outgoing connection) {
+        if (connection.equals(current)) {
+            current = null;
+        } else if (connection.equals(dialling)) {
+            dialling = null;
+            firstDial = false;
+        }
+    }
+
+    private void abandonDial() {
+        if (dialling != null) {
+            dialling.close();
+        }
+    }
+}

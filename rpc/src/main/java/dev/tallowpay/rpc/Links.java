@@ -1,0 +1,71 @@
+package dev.tallowpay.rpc;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The links that this node has needed so far, and the one timer that looks after them all. */
+final class Links {
+    static final Duration TICK = Duration.ofMillis(25);
+
+    /** Short, so that a healed partition is noticed at once and not at the kernel's next SYN. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 400;
+
+    private final TurnLoop loop;
+    private final RpcSettings settings;
+    private final Handshake handshake;
+    private final Map<Peer, Link> byPeer = new HashMap<>();
+    private final List<Link> all = new ArrayList<>();
+    private long tickedAt;
+
+    Links(TurnLoop loop, RpcSettings settings, Handshake handshake) {
+        this.loop = loop;
+        this.settings = settings;
+        this.handshake = handshake;
+        this.tickedAt = loop.nanos();
+    }
+
+    Link to(Peer peer) {
+        Link link = byPeer.get(peer);
+        if (link == null) {
+            link = new Link(peer, this::dial, loop.nanos());
+            byPeer.put(peer, link);
+            all.add(link);
+            link.tick(loop.nanos(), 0);
+        }
+        return link;
+    }
+
+    void tick() {
+        long now = loop.nanos();
+        long awake = Math.min(now - tickedAt, TICK.toNanos());
+        tickedAt = now;
+        // By index: a call that times out here may lead its caller to open another link.
+        for (int i = 0; i < all.size(); i++) {
+            all.get(i).tick(now, awake);
+        }
+    }
+
+    private Outgoing dial(Link link) {
+        var channel = new EpollSocketChannel();
+        channel.config().setTcpNoDelay(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+        // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
+        channel.config().setIpBindAddressNoPort(true);
+        var from = new InetSocketAddress(settings.self().address().getAddress(), 0);
+        var connection = new Outgoing(loop, channel, handshake, settings.self(), link);
+        LinkTls tls = settings.tls();
+        connection.attach(tls == null ? null : tls.client());
+        loop.netty().register(channel);
+        channel.connect(link.peer().address(), from).addListener(connected -> {
+            if (!connected.isSuccess()) {
+                channel.close();
+                loop.execute(() -> link.closed(connection));
+            }
+        });
+        return connection;
+    }
+}

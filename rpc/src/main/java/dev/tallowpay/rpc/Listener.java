@@ -1,0 +1,88 @@
+package dev.tallowpay.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Accepts peers' connections, and holds what they all deliver to. */
+final class Listener {
+    private static final int MAX_CONNECTIONS = 8192;
+    private static final Duration SWEEP = Duration.ofSeconds(5);
+
+    /** Peers ping every few seconds, so one that is quiet this long is gone, or was never a peer. */
+    private static final long ABANDONED_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final TurnLoop loop;
+    private final RpcSettings settings;
+    private final Handshake handshake;
+    private final Set<Incoming> connections = new HashSet<>();
+    private Service handler = (call, done) -> done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+    private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
+    private Standing standing = Standing.STANDBY;
+
+    Listener(TurnLoop loop, RpcSettings settings, Handshake handshake) {
+        this.loop = loop;
+        this.settings = settings;
+        this.handshake = handshake;
+    }
+
+    ChannelFuture bind() {
+        loop.every(SWEEP, this::closeAbandoned);
+        return new ServerBootstrap()
+                .group(loop.netty())
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) { accept(channel); }
+                })
+                .bind(settings.self().address());
+    }
+
+    Service handler() { return handler; }
+
+    void serve(Service next) { handler = next; }
+
+    void onMessage(BiConsumer<Peer, byte[]> next) { receiver = next; }
+
+    void deliver(Peer from, byte[] message) { receiver.accept(from, message); }
+
+    Standing standing() { return standing; }
+
+    void advertise(Standing next) {
+        if (next != standing) {
+            standing = next;
+            connections.stream().filter(Connection::trusted).forEach(peer -> peer.send(new Frame.Notice(next)));
+        }
+    }
+
+    private void accept(Channel channel) {
+        if (connections.size() >= MAX_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        var connection = new Incoming(loop, channel, settings, handshake, this);
+        LinkTls tls = settings.tls();
+        connection.attach(tls == null ? null : tls.server());
+        connections.add(connection);
+        channel.closeFuture().addListener(closed -> connections.remove(connection));
+    }
+
+    private void closeAbandoned() {
+        long now = loop.nanos();
+        for (Incoming connection : List.copyOf(connections)) {
+            if (now - connection.heardAt() > ABANDONED_NANOS) {
+                connection.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tallowpay.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that this node opened, and the calls in flight on it. */
+final class Outgoing extends Connection {
+    private record Pending(CallContext context, long sentAt, Consumer<Reply> done) {}
+
+    private final Loop loop;
+    private final Handshake handshake;
+    private final Frame.Hello hello;
+    private final Link link;
+    private final Heartbeat heartbeat;
+    private final Map<Integer, Pending> pending = new HashMap<>();
+    private @Nullable PeerClock peerClock;
+    private Standing standing = Standing.STANDBY;
+    private int nextId;
+    private long nextExpiry;
+
+    Outgoing(TurnLoop loop, Channel channel, Handshake handshake, Peer self, Link link) {
+        super(loop, channel);
+        this.loop = loop;
+        this.handshake = handshake;
+        this.hello = new Frame.Hello(Handshake.VERSION, self.tier(), self.index(), handshake.nonce());
+        this.link = link;
+        this.heartbeat = new Heartbeat(loop.nanos());
+    }
+
+    Standing standing() { return standing; }
+
+    Heartbeat heartbeat() { return heartbeat; }
+
+    void call(Call call, long now, Consumer<Reply> done) {
+        PeerClock clock = Objects.requireNonNull(peerClock, "not established");
+        CallContext context = call.context();
+        long deadline = context.deadline().nanos();
+        if (pending.isEmpty() || deadline - nextExpiry < 0) {
+            nextExpiry = deadline;
+        }
+        int id = nextId++;
+        pending.put(id, new Pending(context, now, done));
+        heartbeat.sent(now);
+        send(new Frame.Request(id, context.flow(), context.retry(), context.probe(), call.shard(), context.trace(), clock.noLaterThan(deadline), clock.dueAt(now), call.body()));
+    }
+
+    void tick(long now, long awakeNanos) {
+        if (heartbeat.tick(now, awakeNanos)) {
+            send(new Frame.Ping(now));
+        }
+        if (!pending.isEmpty() && now - nextExpiry >= 0) {
+            expire(now);
+        }
+    }
+
+    private void expire(long now) {
+        List<Pending> expired = new ArrayList<>();
+        long soonest = Long.MAX_VALUE;
+        for (var calls = pending.values().iterator(); calls.hasNext(); ) {
+            Pending call = calls.next();
+            long remaining = call.context.deadline().remainingNanos(now);
+            if (remaining > 0) {
+                soonest = Math.min(soonest, remaining);
+            } else {
+                calls.remove();
+                expired.add(call);
+            }
+        }
+        nextExpiry = now + soonest;
+        expired.forEach(call -> call.done.accept(new Reply.Unknown(Cause.EXPIRED)));
+    }
+
+    @Override
+    void received(Frame frame) {
+        long now = loop.nanos();
+        heartbeat.heard(now);
+        switch (frame) {
+            case Frame.Proof proof when !trusted() -> answerChallenge(proof, now);
+            case Frame.Pong pong when trusted() -> onPong(pong, now);
+            case Frame.Notice notice when trusted() -> standing = notice.standing();
+            case Frame.Response response when peerClock != null -> onResponse(response, now);
+            default -> reject("unexpected frame");
+        }
+    }
+
+    private void answerChallenge(Frame.Proof proof, long now) {
+        if (!handshake.verify(proof.signature(), Handshake.Side.CALLEE, hello, link.peer(), proof.nonce())) {
+            reject("it is not " + link.peer().name() + " of this cluster");
+            return;
+        }
+        trust();
+        send(new Frame.Proof(proof.nonce(), handshake.sign(Handshake.Side.CALLER, hello, link.peer(), proof.nonce())));
+        send(new Frame.Ping(now));
+    }
+
+    private void onPong(Frame.Pong pong, long now) {
+        standing = pong.standing();
+        heartbeat.roundTrip(now - pong.pingSentAt());
+        if (peerClock == null) {
+            peerClock = new PeerClock(pong.pingSentAt(), pong.sentAt(), now);
+            link.established(this, now);
+        } else {
+            peerClock.observe(pong.pingSentAt(), pong.sentAt(), pong.sentAt(), now);
+        }
+    }
+
+    private void onResponse(Frame.Response response, long now) {
+        Pending call = pending.remove(response.id());
+        if (call == null) {
+            return; // It timed out.
+        }
+        long waited = Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
+        Feedback feedback = call.context.feedback();
+        feedback.queued(response.queuedNanos() + waited);
+        feedback.allow(response.retryShare());
+        call.done.accept(response.reply());
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) { send(hello); }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        link.closed(this);
+        List<Pending> lost = List.copyOf(pending.values());
+        pending.clear();
+        lost.forEach(call -> call.done.accept(new Reply.Unknown(Cause.UNAVAILABLE)));
+    }
+}

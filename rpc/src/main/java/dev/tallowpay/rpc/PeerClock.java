@@ -1,0 +1,74 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+
+/**
+ * What one connection's time stamps tell about the peer's monotonic clock.
+ *
+ * <p>A stamp is always made before it is read, so {@code stamp - readAt} is never more than the true
+ * offset between the clocks. The largest such difference is therefore a safe translation: a deadline
+ * can reach the peer a little early, but never late. Pauses and queues only make poorer samples.
+ *
+ * <p>The same stamps measure queueing: whatever a frame took beyond the quickest recent one.
+ */
+final class PeerClock {
+    /** NTP may slew a monotonic clock by 500 parts per million, and the two may go opposite ways. */
+    private static final long DRIFT_DIVISOR = 1000;
+
+    private final RecentMinimum outward;
+    private final RecentMinimum inward;
+    private long offset;
+    private long offsetAt;
+
+    PeerClock(long sentAt, long peerStamp, long now) {
+        offset = peerStamp - now;
+        offsetAt = now;
+        outward = new RecentMinimum(peerStamp - sentAt, now);
+        inward = new RecentMinimum(now - peerStamp, now);
+    }
+
+    /** Learns from one round trip, and returns how long the reply waited on its way back. */
+    long observe(long sentAt, long peerReceivedAt, long peerSentAt, long now) {
+        if (peerSentAt - now - offsetAt(now) > 0) {
+            offset = peerSentAt - now;
+            offsetAt = now;
+        }
+        outward.add(peerReceivedAt - sentAt, now);
+        inward.add(now - peerSentAt, now);
+        return now - peerSentAt - inward.value();
+    }
+
+    /** An instant on the peer's clock that is not after the given one on ours. */
+    long noLaterThan(long instant) { return instant + offsetAt(instant); }
+
+    /** When, on its clock, the peer would read a frame sent now if nothing were queued. */
+    long dueAt(long now) { return now + outward.value(); }
+
+    private long offsetAt(long instant) { return offset - Math.abs(instant - offsetAt) / DRIFT_DIVISOR; }
+
+    /** The least value of the last two periods, so that a link which gets slower is learned within a second. */
+    private static final class RecentMinimum {
+        private static final long PERIOD_NANOS = Duration.ofMillis(400).toNanos();
+
+        private long previous;
+        private long current;
+        private long periodStart;
+
+        RecentMinimum(long first, long now) {
+            previous = first;
+            current = first;
+            periodStart = now;
+        }
+
+        void add(long sample, long now) {
+            if (now - periodStart > PERIOD_NANOS) {
+                previous = current;
+                current = sample;
+                periodStart = now;
+            }
+            current = Math.min(current, sample);
+        }
+
+        long value() { return Math.min(previous, current); }
+    }
+}

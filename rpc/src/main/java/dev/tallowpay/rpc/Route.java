@@ -1,0 +1,142 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one flow's calls for one shard to another tier: to the lane's preferred peer, or to a
+ * neighbour when that one is gone, slow, failing or cold. A call is sent once or not at all.
+ */
+final class Route implements Service {
+    /** Usable peers among which traffic may spill. */
+    private static final int CHOICES = 3;
+
+    /** A new route holds this many calls, for this long, while its links are first being made. */
+    private static final int MAX_HELD = 256;
+
+    private static final long HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final Duration HOLD_RECHECK = Duration.ofMillis(5);
+
+    private record Candidate(Link link, PeerScore score) {}
+
+    private final Loop loop;
+    private final Links links;
+    private final Lane lane;
+    private final boolean heedsSilence;
+    private final WorkObserver observer;
+    private final WorkObserver.Work work;
+    private final @Nullable Candidate[] candidates;
+    private final Candidate[] usable = new Candidate[CHOICES];
+    private final long createdAt;
+    private boolean hasSent;
+    private int held;
+
+    Route(Loop loop, Links links, Lane lane, boolean heedsSilence, WorkObserver observer) {
+        this.loop = loop;
+        this.links = links;
+        this.lane = lane;
+        this.heedsSilence = heedsSilence;
+        this.observer = observer;
+        this.work = switch (lane.ring().getFirst().tier()) {
+            case PRICING -> WorkObserver.Work.CALL_PRICING;
+            case LEDGER -> WorkObserver.Work.CALL_LEDGER;
+            case STORE -> WorkObserver.Work.CALL_STORE;
+            case GATEWAY -> throw new IllegalArgumentException("gateways take no calls");
+        };
+        this.candidates = new Candidate[lane.ring().size()];
+        this.createdAt = loop.nanos();
+        findUsable(lane.preferred(0));
+    }
+
+    @Override
+    public void call(Call call, Consumer<Reply> done) {
+        long now = loop.nanos();
+        if (call.context().deadline().expiredAt(now)) {
+            done.accept(new Reply.Refused(Cause.EXPIRED));
+            return;
+        }
+        Candidate chosen = choose(now);
+        Outgoing connection = chosen == null ? null : chosen.link.open();
+        if (chosen == null || connection == null) {
+            holdOrRefuse(call, now, done);
+            return;
+        }
+        hasSent = true;
+        observer.started(work, call.context(), now);
+        connection.call(call, now, reply -> {
+            long end = loop.nanos();
+            chosen.score.record(reply, end - now, end);
+            done.accept(reply);
+        });
+    }
+
+    private @Nullable Candidate choose(long now) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int place = lane.preferred(random.nextDouble());
+        Candidate preferred = candidate(place);
+        boolean present = isUsable(preferred.link);
+        double warmth = PeerScore.warmth(now - preferred.link.establishedAt());
+        if (present && preferred.score.cheap() && warmth >= 1) {
+            return preferred;
+        }
+        int count = findUsable(place);
+        if (count <= 1) {
+            return count == 0 ? null : usable[0];
+        }
+        int first = present ? 0 : random.nextInt(count);
+        Candidate one = usable[first];
+        Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
+        return random.nextDouble() < spill(one, other, now) ? other : one;
+    }
+
+    private static double spill(Candidate from, Candidate to, long now) {
+        double forCold = 1 - PeerScore.warmth(now - from.link.establishedAt()) / PeerScore.warmth(now - to.link.establishedAt());
+        return Math.max(from.score.spillTo(to.score, now), forCold - to.score.spillTo(from.score, now));
+    }
+
+    /** Fills {@link #usable}, opening links only as far round the ring as it has to. */
+    private int findUsable(int place) {
+        int count = 0;
+        int promising = 0;
+        for (int step : lane.detours()) {
+            Candidate candidate = candidate((place + step) % candidates.length);
+            if (isUsable(candidate.link)) {
+                usable[count++] = candidate;
+            } else if (candidate.link.untried()) {
+                promising++;
+            }
+            if (count + promising == CHOICES) {
+                break;
+            }
+        }
+        return count;
+    }
+
+    private Candidate candidate(int place) {
+        Candidate candidate = candidates[place];
+        if (candidate == null) {
+            candidate = new Candidate(links.to(lane.ring().get(place)), new PeerScore(loop.nanos()));
+            candidates[place] = candidate;
+        }
+        return candidate;
+    }
+
+    private boolean isUsable(Link link) {
+        Outgoing connection = link.open();
+        return connection != null && connection.standing() == Standing.SERVING && !(heedsSilence && connection.heartbeat().silent());
+    }
+
+    private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {
+        if (hasSent || held >= MAX_HELD || now - createdAt > HOLD_NANOS) {
+            done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+            return;
+        }
+        held++;
+        loop.after(HOLD_RECHECK, () -> {
+            held--;
+            call(call, done);
+        });
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tallowpay.rpc;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Node} on real sockets. */
+public final class RpcNode implements Node, AutoCloseable {
+    private final RpcSettings settings;
+    private final Policy policy;
+    private final WorkObserver observer;
+    private final TurnLoop loop;
+    private final Links links;
+    private final Listener listener;
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final CallMetrics callMetrics = new CallMetrics(metrics);
+    private final Map<Tier, Service> dependencies = new EnumMap<>(Tier.class);
+    private final Messenger messenger = new LinkMessenger();
+
+    private RpcNode(RpcSettings settings, Policy policy, WorkObserver observer) {
+        this.settings = settings;
+        this.policy = policy;
+        this.observer = observer;
+        var handshake = new Handshake(settings.secret());
+        loop = new TurnLoop(settings.self().name(), settings.turnPause());
+        links = new Links(loop, settings, handshake);
+        listener = new Listener(loop, settings, handshake);
+    }
+
+    /** Starts the loop and listens on the node's address. Throws if the address cannot be had. */
+    public static RpcNode start(RpcSettings settings, Policy policy, WorkObserver observer) {
+        var node = new RpcNode(settings, policy, observer);
+        node.loop.start();
+        var bound = node.listener.bind().awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            node.close();
+            throw new IllegalStateException("cannot listen on " + settings.self().address() + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        node.loop.every(Links.TICK, node.links::tick);
+        return node;
+    }
+
+    @Override
+    public Peer self() { return settings.self(); }
+
+    @Override
+    public Roster roster() { return settings.roster(); }
+
+    @Override
+    public Loop loop() { return loop; }
+
+    @Override
+    public Service dependency(Tier tier) { return dependencies.computeIfAbsent(tier, Dependency::new); }
+
+    @Override
+    public void serve(Service handler) { listener.serve(callMetrics.countServed(policy.inbound(this, handler))); }
+
+    @Override
+    public void advertise(Standing standing) { listener.advertise(standing); }
+
+    @Override
+    public Messenger messenger() { return messenger; }
+
+    @Override
+    public WorkObserver observer() { return observer; }
+
+    @Override
+    public PrometheusRegistry metrics() { return metrics; }
+
+    /** Closes every connection and ends the loop. Calls in flight end as unknown for their callers. */
+    @Override
+    public void close() { loop.stop(); }
+
+    /** One guarded route for each flow and shard, made when first used. */
+    private final class Dependency implements Service {
+        private final Tier tier;
+        private final @Nullable Service[][] routes = new Service[Flow.values().length][roster().shards()];
+
+        Dependency(Tier tier) { this.tier = tier; }
+
+        @Override
+        public void call(Call call, Consumer<Reply> done) {
+            Flow flow = call.context().flow();
+            Service route = routes[flow.ordinal()][call.shard()];
+            if (route == null) {
+                var wire = new Route(loop, links, Lane.of(roster(), self(), tier, call.shard()), policy.heedsSilence(), observer);
+                route = callMetrics.countMade(tier, flow, policy.outbound(RpcNode.this, tier, flow, call.shard(), wire));
+                routes[flow.ordinal()][call.shard()] = route;
+            }
+            route.call(call, done);
+        }
+    }
+
+    private final class LinkMessenger implements Messenger {
+        @Override
+        public boolean send(Peer to, byte[] message) {
+            Outgoing connection = links.to(to).open();
+            if (connection == null) {
+                return false;
+            }
+            connection.heartbeat().sent(loop.nanos());
+            connection.send(new Frame.Message(message));
+            return true;
+        }
+
+        @Override
+        public void onMessage(BiConsumer<Peer, byte[]> receiver) { listener.onMessage(receiver); }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tallowpay.rpc;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The {@link Loop} on Netty's epoll transport. A wake-up and a write cost far more than the calls
+ * they carry, so after a busy turn the loop lets input gather instead of waking for each packet.
+ */
+final class TurnLoop implements Loop {
+    /** Bounds how much {@link #previousPoll} can overstate a request's age on an idle node. */
+    private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** A shorter pause would cost more in wake-ups than it saves. */
+    private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
+
+    private final Thread thread;
+    private final ManualIoEventLoop netty;
+    private final long pauseNanos;
+    private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+    private long previousPoll = System.nanoTime();
+
+    TurnLoop(String name, Duration turnPause) {
+        pauseNanos = turnPause.toNanos();
+        thread = Thread.ofPlatform().name(name).unstarted(this::run);
+        netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+    }
+
+    void start() { thread.start(); }
+
+    /** Closes every channel and ends the thread. */
+    void stop() {
+        var stopped = netty.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (!netty.inEventLoop()) {
+            stopped.awaitUninterruptibly();
+        }
+    }
+
+    private void run() {
+        while (!netty.isTerminated()) {
+            long poll = nanos();
+            int events = netty.run(LONGEST_SLEEP_NANOS);
+            boolean wrote = !endOfTurn.isEmpty();
+            for (Runnable action = endOfTurn.poll(); action != null; action = endOfTurn.poll()) {
+                runOrReport(action);
+            }
+            previousPoll = poll;
+            long pause = poll + pauseNanos - nanos();
+            if (events > 0 && wrote && pause > SHORTEST_PAUSE_NANOS) {
+                LockSupport.parkNanos(pause);
+            }
+        }
+    }
+
+    /** Netty would only log a failure. The state that it leaves cannot be trusted, so the process must hear of it. */
+    void report(Throwable bug) { thread.getUncaughtExceptionHandler().uncaughtException(thread, bug); }
+
+    private void runOrReport(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error bug) {
+            report(bug);
+        }
+    }
+
+    @Override
+    public long nanos() { return System.nanoTime(); }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!netty.isShuttingDown()) {
+            netty.execute(() -> runOrReport(task));
+        }
+    }
+
+    @Override
+    public void after(Duration delay, Runnable task) {
+        netty.schedule(() -> runOrReport(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void every(Duration period, Runnable task) {
+        netty.scheduleWithFixedDelay(() -> runOrReport(task), period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void atEndOfTurn(Runnable action) { endOfTurn.add(action); }
+
+    @Override
+    public long previousPoll() { return previousPoll; }
+
+    @Override
+    public EventLoop netty() { return netty; }
+}

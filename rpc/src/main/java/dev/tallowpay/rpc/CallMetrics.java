@@ -12,9 +12,26 @@ final class CallMetrics {
     private final Counter unanswered;
 
     CallMetrics(PrometheusRegistry registry) {
-        served = counter(registry, "tallowpay_calls_received_total", "Calls that reached this node. First attempts are its organic demand.", "flow", "attempt");
-        made = counter(registry, "tallowpay_calls_made_total", "Calls that this node asked another tier for, sent or not.", "to", "flow");
-        unanswered = counter(registry, "tallowpay_calls_unanswered_total", "Calls to another tier that were refused or ended unknown.", "to", "flow", "outcome", "cause");
+        served = counter(
+                registry,
+                "tallowpay_calls_received_total",
+                "Calls that reached this node. First attempts are its organic demand.",
+                "flow",
+                "attempt");
+        made = counter(
+                registry,
+                "tallowpay_calls_made_total",
+                "Calls that this node asked another tier for, sent or not.",
+                "to",
+                "flow");
+        unanswered = counter(
+                registry,
+                "tallowpay_calls_unanswered_total",
+                "Calls to another tier that were refused or ended unknown.",
+                "to",
+                "flow",
+                "outcome",
+                "cause");
     }
 
     Service countServed(Service handler) {
@@ -36,8 +53,14 @@ final class CallMetrics {
             route.call(call, reply -> {
                 switch (reply) {
                     case Reply.Answer _ -> {}
-                    case Reply.Refused(Cause cause) -> unanswered.labelValues(tier, flowLabel, "refused", cause.label()).inc();
-                    case Reply.Unknown(Cause cause) -> unanswered.labelValues(tier, flowLabel, "unknown", cause.label()).inc();
+                    case Reply.Refused(Cause cause) ->
+                        unanswered
+                                .labelValues(tier, flowLabel, "refused", cause.label())
+                                .inc();
+                    case Reply.Unknown(Cause cause) ->
+                        unanswered
+                                .labelValues(tier, flowLabel, "unknown", cause.label())
+                                .inc();
                 }
                 done.accept(reply);
             });
@@ -45,10 +68,17 @@ final class CallMetrics {
     }
 
     private CounterDataPoint[] byFlow(String attempt) {
-        return Arrays.stream(Flow.values()).map(flow -> served.labelValues(flow.label(), attempt)).toArray(CounterDataPoint[]::new);
+        return Arrays.stream(Flow.values())
+                .map(flow -> served.labelValues(flow.label(), attempt))
+                .toArray(CounterDataPoint[]::new);
     }
 
     private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
-        return Counter.builder().name(name).help(help).labelNames(labels).withoutExemplars().register(registry);
+        return Counter.builder()
+                .name(name)
+                .help(help)
+                .labelNames(labels)
+                .withoutExemplars()
+                .register(registry);
     }
 }

@@ -17,7 +17,8 @@ abstract class Connection extends ByteToMessageDecoder {
     private static final System.Logger LOG = System.getLogger(Connection.class.getName());
     private static final int MAX_STRANGER_FRAME_BYTES = 128;
     private static final int MAX_FRAME_BYTES = Messenger.MAX_BYTES + 128;
-    private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(Messenger.MAX_BYTES / 2, Messenger.MAX_BYTES);
+    private static final WriteBufferWaterMark BACKLOG =
+            new WriteBufferWaterMark(Messenger.MAX_BYTES / 2, Messenger.MAX_BYTES);
 
     private final TurnLoop loop;
     private final Channel channel;
@@ -41,12 +42,18 @@ abstract class Connection extends ByteToMessageDecoder {
         channel.pipeline().addLast(this);
     }
 
-    final void trust() { trusted = true; }
+    final void trust() {
+        trusted = true;
+    }
 
-    final boolean trusted() { return trusted; }
+    final boolean trusted() {
+        return trusted;
+    }
 
     /** False while the peer is far behind with reading, and once the socket has closed. */
-    final boolean writable() { return channel.isWritable(); }
+    final boolean writable() {
+        return channel.isWritable();
+    }
 
     final void send(Frame frame) {
         ByteBuf out = gathered;

@@ -19,5 +19,7 @@ public final class CoordinatedPolicy implements Policy {
     }
 
     @Override
-    public Service inbound(Node node, Service handler) { return new Door(node, handler); }
+    public Service inbound(Node node, Service handler) {
+        return new Door(node, handler);
+    }
 }

@@ -25,8 +25,15 @@ final class Door implements Service {
         this.node = node;
         this.handler = handler;
         this.staleWork = new StaleWorkFilter(node.loop());
-        this.budgets = Arrays.stream(Flow.values()).map(flow -> new RetryBudget(node.loop())).toArray(RetryBudget[]::new);
-        this.shed = Counter.builder().name("tallowpay_calls_shed_total").help("Calls that this node refused without starting them.").labelNames("flow", "cause").withoutExemplars().register(node.metrics());
+        this.budgets = Arrays.stream(Flow.values())
+                .map(flow -> new RetryBudget(node.loop()))
+                .toArray(RetryBudget[]::new);
+        this.shed = Counter.builder()
+                .name("tallowpay_calls_shed_total")
+                .help("Calls that this node refused without starting them.")
+                .labelNames("flow", "cause")
+                .withoutExemplars()
+                .register(node.metrics());
     }
 
     @Override

@@ -29,34 +29,48 @@ sealed interface Frame {
         };
     }
 
-    private static byte[] rest(ByteBuf in) { return ByteBufUtil.getBytes(in); }
+    private static byte[] rest(ByteBuf in) {
+        return ByteBufUtil.getBytes(in);
+    }
 
     record Hello(int version, Tier tier, int index, byte[] nonce) implements Frame {
         static final byte TYPE = 1;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeInt(version).writeByte(tier.ordinal()).writeInt(index).writeBytes(nonce); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE)
+                    .writeInt(version)
+                    .writeByte(tier.ordinal())
+                    .writeInt(index)
+                    .writeBytes(nonce);
+        }
     }
 
     record Proof(byte[] nonce, byte[] signature) implements Frame {
         static final byte TYPE = 2;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeBytes(nonce).writeBytes(signature); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeBytes(nonce).writeBytes(signature);
+        }
     }
 
     record Ping(long sentAt) implements Frame {
         static final byte TYPE = 3;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeLong(sentAt); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeLong(sentAt);
+        }
     }
 
     record Pong(long pingSentAt, long sentAt, Standing standing) implements Frame {
         static final byte TYPE = 4;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeLong(pingSentAt).writeLong(sentAt).writeByte(standing.ordinal()); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeLong(pingSentAt).writeLong(sentAt).writeByte(standing.ordinal());
+        }
     }
 
     /** The callee's standing has changed. */
@@ -64,27 +78,53 @@ sealed interface Frame {
         static final byte TYPE = 5;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeByte(standing.ordinal()); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeByte(standing.ordinal());
+        }
     }
 
     /** @param dueAt when the request would be read if nothing were queued ahead of it */
-    record Request(int id, Flow flow, boolean retry, boolean probe, int shard, Trace trace, long deadline, long dueAt, byte[] body) implements Frame {
+    record Request(
+            int id,
+            Flow flow,
+            boolean retry,
+            boolean probe,
+            int shard,
+            Trace trace,
+            long deadline,
+            long dueAt,
+            byte[] body)
+            implements Frame {
         static final byte TYPE = 6;
         private static final Flow[] FLOWS = Flow.values();
 
         @Override
         public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeInt(id).writeByte(flow.ordinal()).writeBoolean(retry).writeBoolean(probe);
+            out.writeByte(TYPE)
+                    .writeInt(id)
+                    .writeByte(flow.ordinal())
+                    .writeBoolean(retry)
+                    .writeBoolean(probe);
             out.writeShort(shard).writeLong(trace.high()).writeLong(trace.low());
             out.writeLong(deadline).writeLong(dueAt).writeBytes(body);
         }
 
         private static Request read(ByteBuf in) {
-            return new Request(in.readInt(), FLOWS[in.readByte()], in.readBoolean(), in.readBoolean(), in.readShort(), new Trace(in.readLong(), in.readLong()), in.readLong(), in.readLong(), rest(in));
+            return new Request(
+                    in.readInt(),
+                    FLOWS[in.readByte()],
+                    in.readBoolean(),
+                    in.readBoolean(),
+                    in.readShort(),
+                    new Trace(in.readLong(), in.readLong()),
+                    in.readLong(),
+                    in.readLong(),
+                    rest(in));
         }
     }
 
-    record Response(int id, long receivedAt, long sentAt, long queuedNanos, float retryShare, Reply reply) implements Frame {
+    record Response(int id, long receivedAt, long sentAt, long queuedNanos, float retryShare, Reply reply)
+            implements Frame {
         static final byte TYPE = 7;
         private static final byte ANSWER = 0;
         private static final byte REFUSED = 1;
@@ -93,7 +133,8 @@ sealed interface Frame {
         @Override
         public void writeTo(ByteBuf out) {
             out.writeByte(TYPE).writeInt(id).writeLong(receivedAt).writeLong(sentAt);
-            out.writeInt((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(queuedNanos))).writeFloat(retryShare);
+            out.writeInt((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(queuedNanos)))
+                    .writeFloat(retryShare);
             switch (reply) {
                 case Reply.Answer(byte[] body) -> out.writeByte(ANSWER).writeBytes(body);
                 case Reply.Refused(Cause cause) -> out.writeByte(REFUSED).writeByte(cause.ordinal());
@@ -102,7 +143,12 @@ sealed interface Frame {
         }
 
         private static Response read(ByteBuf in) {
-            return new Response(in.readInt(), in.readLong(), in.readLong(), TimeUnit.MICROSECONDS.toNanos(in.readInt()), in.readFloat(),
+            return new Response(
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    TimeUnit.MICROSECONDS.toNanos(in.readInt()),
+                    in.readFloat(),
                     switch (in.readByte()) {
                         case ANSWER -> new Reply.Answer(rest(in));
                         case REFUSED -> new Reply.Refused(Cause.values()[in.readByte()]);
@@ -116,6 +162,8 @@ sealed interface Frame {
         static final byte TYPE = 8;
 
         @Override
-        public void writeTo(ByteBuf out) { out.writeByte(TYPE).writeBytes(body); }
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeBytes(body);
+        }
     }
 }

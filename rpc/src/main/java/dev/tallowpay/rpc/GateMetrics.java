@@ -16,7 +16,11 @@ final class GateMetrics {
     GateMetrics(PrometheusRegistry registry) {
         gauge(registry, "tallowpay_route_limit", "The concurrency limit of a route.", Gate::limit);
         gauge(registry, "tallowpay_route_in_flight", "The calls in flight on a route.", Gate::inFlight);
-        gauge(registry, "tallowpay_route_stalled", "1 while a route lets only probes through.", gate -> gate.stalled() ? 1 : 0);
+        gauge(
+                registry,
+                "tallowpay_route_stalled",
+                "1 while a route lets only probes through.",
+                gate -> gate.stalled() ? 1 : 0);
     }
 
     void watch(Tier to, Flow flow, int shard, Gate gate) {
@@ -24,7 +28,10 @@ final class GateMetrics {
     }
 
     private void gauge(PrometheusRegistry registry, String name, String help, ToDoubleFunction<Gate> value) {
-        GaugeWithCallback.builder().name(name).help(help).labelNames("to", "flow", "shard")
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .labelNames("to", "flow", "shard")
                 .callback(out -> gates.forEach(watched -> out.call(value.applyAsDouble(watched.gate), watched.labels)))
                 .register(registry);
     }

@@ -26,7 +26,8 @@ record GatedRoute(Gate gate, Service wire) implements Service {
         wire.call(permit.probe() ? new Call(call.context().asProbe(), call.shard(), call.body()) : call, reply -> {
             switch (reply) {
                 case Reply.Answer _ -> permit.answered(feedback.queuedNanos() - queuedBefore);
-                case Reply.Refused(Cause cause) when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET -> permit.shed();
+                case Reply.Refused(Cause cause)
+                when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET -> permit.shed();
                 default -> permit.failed();
             }
             done.accept(reply);

@@ -16,7 +16,10 @@ final class Handshake {
     static final int NONCE_BYTES = 16;
 
     /** The two ends of a connection. */
-    enum Side { CALLER, CALLEE }
+    enum Side {
+        CALLER,
+        CALLEE
+    }
 
     private final SecureRandom random = new SecureRandom();
     private final Mac mac;
@@ -37,7 +40,8 @@ final class Handshake {
     }
 
     byte[] sign(Side signer, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
-        String names = String.join(" ", signer.name(), hello.tier().label(), Integer.toString(hello.index()), callee.name(), "");
+        String names = String.join(
+                " ", signer.name(), hello.tier().label(), Integer.toString(hello.index()), callee.name(), "");
         mac.update(names.getBytes(StandardCharsets.UTF_8));
         mac.update(hello.nonce());
         return mac.doFinal(calleeNonce);

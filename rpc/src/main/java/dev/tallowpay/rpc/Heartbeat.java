@@ -18,7 +18,9 @@ final class Heartbeat {
     private long unansweredNanos;
     private long usualRoundTripNanos;
 
-    Heartbeat(long now) { heardAt = now; }
+    Heartbeat(long now) {
+        heardAt = now;
+    }
 
     void sent(long now) {
         if (!expecting) {
@@ -53,7 +55,11 @@ final class Heartbeat {
         return pinged;
     }
 
-    boolean silent() { return unansweredNanos > SILENT_NANOS + usualRoundTripNanos; }
+    boolean silent() {
+        return unansweredNanos > SILENT_NANOS + usualRoundTripNanos;
+    }
 
-    long unansweredNanos() { return unansweredNanos; }
+    long unansweredNanos() {
+        return unansweredNanos;
+    }
 }

@@ -27,7 +27,9 @@ final class Incoming extends Connection {
         this.heardAt = loop.nanos();
     }
 
-    long heardAt() { return heardAt; }
+    long heardAt() {
+        return heardAt;
+    }
 
     @Override
     void received(Frame frame) {
@@ -53,7 +55,9 @@ final class Incoming extends Connection {
 
     private void verify(Frame.Hello claimed, Frame.Proof proof) {
         List<Peer> tier = settings.roster().tier(claimed.tier());
-        if (claimed.index() < 0 || claimed.index() >= tier.size() || !handshake.verify(proof.signature(), Handshake.Side.CALLER, claimed, settings.self(), nonce)) {
+        if (claimed.index() < 0
+                || claimed.index() >= tier.size()
+                || !handshake.verify(proof.signature(), Handshake.Side.CALLER, claimed, settings.self(), nonce)) {
             reject("it is no node of this cluster");
             return;
         }
@@ -65,9 +69,24 @@ final class Incoming extends Connection {
         var feedback = new Feedback();
         feedback.queued(receivedAt - request.dueAt());
         feedback.allow(settings.retryShare());
-        var context = new CallContext(request.flow(), new Deadline(request.deadline()), request.trace(), request.retry(), request.probe(), feedback, Claim.ANONYMOUS);
+        var context = new CallContext(
+                request.flow(),
+                new Deadline(request.deadline()),
+                request.trace(),
+                request.retry(),
+                request.probe(),
+                feedback,
+                Claim.ANONYMOUS);
         int id = request.id();
-        listener.handler().call(new Call(context, request.shard(), request.body()),
-                reply -> send(new Frame.Response(id, receivedAt, loop.nanos(), feedback.queuedNanos(), (float) feedback.retryShare(), reply)));
+        listener.handler()
+                .call(
+                        new Call(context, request.shard(), request.body()),
+                        reply -> send(new Frame.Response(
+                                id,
+                                receivedAt,
+                                loop.nanos(),
+                                feedback.queuedNanos(),
+                                (float) feedback.retryShare(),
+                                reply)));
     }
 }

@@ -30,11 +30,16 @@ record Lane(List<Peer> ring, double start, double width, int[] detours) {
     }
 
     /** The place on the ring for a draw from 0 (inclusive) to 1. */
-    int preferred(double draw) { return Math.min(ring.size() - 1, (int) ((start + draw * width) * ring.size() + 1e-9)); }
+    int preferred(double draw) {
+        return Math.min(ring.size() - 1, (int) ((start + draw * width) * ring.size() + 1e-9));
+    }
 
     /** The most lanes that share the shards equally. */
     private static int lanes(int shards) {
-        return IntStream.rangeClosed(1, MAX_LANES).filter(lanes -> shards % lanes == 0).max().orElse(1);
+        return IntStream.rangeClosed(1, MAX_LANES)
+                .filter(lanes -> shards % lanes == 0)
+                .max()
+                .orElse(1);
     }
 
     /** Neighbours are in other zones. The far detours get round the loss of a whole run of nodes. */
@@ -42,7 +47,11 @@ record Lane(List<Peer> ring, double start, double width, int[] detours) {
         int beyond = ring.size() - NEIGHBOURS;
         int[] detours = beyond <= FAR_DETOURS
                 ? IntStream.range(0, ring.size()).toArray()
-                : IntStream.concat(IntStream.range(0, NEIGHBOURS), IntStream.rangeClosed(1, FAR_DETOURS).map(i -> NEIGHBOURS + i * beyond / (FAR_DETOURS + 1))).toArray();
+                : IntStream.concat(
+                                IntStream.range(0, NEIGHBOURS),
+                                IntStream.rangeClosed(1, FAR_DETOURS)
+                                        .map(i -> NEIGHBOURS + i * beyond / (FAR_DETOURS + 1)))
+                        .toArray();
         return new Lane(ring, start, width, detours);
     }
 }

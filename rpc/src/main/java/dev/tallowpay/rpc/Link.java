@@ -36,15 +36,24 @@ final class Link {
         this.dialledAt = now - SLOW_REDIAL_NANOS;
     }
 
-    Peer peer() { return peer; }
+    Peer peer() {
+        return peer;
+    }
 
     /** The connection, if it can take more bytes. */
-    @Nullable Outgoing open() { return current != null && current.writable() ? current : null; }
+    @Nullable
+    Outgoing open() {
+        return current != null && current.writable() ? current : null;
+    }
 
     /** Whether nothing is known about the peer yet, for better or worse. */
-    boolean untried() { return firstDial; }
+    boolean untried() {
+        return firstDial;
+    }
 
-    long establishedAt() { return establishedAt; }
+    long establishedAt() {
+        return establishedAt;
+    }
 
     void tick(long now, long awakeNanos) {
         if (current != null) {

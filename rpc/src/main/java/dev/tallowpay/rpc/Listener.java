@@ -43,20 +43,32 @@ final class Listener {
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
-                    protected void initChannel(Channel channel) { accept(channel); }
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
                 })
                 .bind(settings.self().address());
     }
 
-    Service handler() { return handler; }
+    Service handler() {
+        return handler;
+    }
 
-    void serve(Service next) { handler = next; }
+    void serve(Service next) {
+        handler = next;
+    }
 
-    void onMessage(BiConsumer<Peer, byte[]> next) { receiver = next; }
+    void onMessage(BiConsumer<Peer, byte[]> next) {
+        receiver = next;
+    }
 
-    void deliver(Peer from, byte[] message) { receiver.accept(from, message); }
+    void deliver(Peer from, byte[] message) {
+        receiver.accept(from, message);
+    }
 
-    Standing standing() { return standing; }
+    Standing standing() {
+        return standing;
+    }
 
     void advertise(Standing next) {
         if (next != standing) {

@@ -34,9 +34,13 @@ final class Outgoing extends Connection {
         this.heartbeat = new Heartbeat(loop.nanos());
     }
 
-    Standing standing() { return standing; }
+    Standing standing() {
+        return standing;
+    }
 
-    Heartbeat heartbeat() { return heartbeat; }
+    Heartbeat heartbeat() {
+        return heartbeat;
+    }
 
     void call(Call call, long now, Consumer<Reply> done) {
         PeerClock clock = Objects.requireNonNull(peerClock, "not established");
@@ -48,7 +52,16 @@ final class Outgoing extends Connection {
         int id = nextId++;
         pending.put(id, new Pending(context, now, done));
         heartbeat.sent(now);
-        send(new Frame.Request(id, context.flow(), context.retry(), context.probe(), call.shard(), context.trace(), clock.noLaterThan(deadline), clock.dueAt(now), call.body()));
+        send(new Frame.Request(
+                id,
+                context.flow(),
+                context.retry(),
+                context.probe(),
+                call.shard(),
+                context.trace(),
+                clock.noLaterThan(deadline),
+                clock.dueAt(now),
+                call.body()));
     }
 
     void tick(long now, long awakeNanos) {
@@ -116,7 +129,8 @@ final class Outgoing extends Connection {
         if (call == null) {
             return; // It timed out.
         }
-        long waited = Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
+        long waited =
+                Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
         Feedback feedback = call.context.feedback();
         feedback.queued(response.queuedNanos() + waited);
         feedback.allow(response.retryShare());
@@ -124,7 +138,9 @@ final class Outgoing extends Connection {
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) { send(hello); }
+    public void channelActive(ChannelHandlerContext context) {
+        send(hello);
+    }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {

@@ -39,12 +39,18 @@ final class PeerClock {
     }
 
     /** An instant on the peer's clock that is not after the given one on ours. */
-    long noLaterThan(long instant) { return instant + offsetAt(instant); }
+    long noLaterThan(long instant) {
+        return instant + offsetAt(instant);
+    }
 
     /** When, on its clock, the peer would read a frame sent now if nothing were queued. */
-    long dueAt(long now) { return now + outward.value(); }
+    long dueAt(long now) {
+        return now + outward.value();
+    }
 
-    private long offsetAt(long instant) { return offset - Math.abs(instant - offsetAt) / DRIFT_DIVISOR; }
+    private long offsetAt(long instant) {
+        return offset - Math.abs(instant - offsetAt) / DRIFT_DIVISOR;
+    }
 
     /** The least value of the last two periods, so that a link which gets slower is learned within a second. */
     private static final class RecentMinimum {
@@ -69,6 +75,8 @@ final class PeerClock {
             current = Math.min(current, sample);
         }
 
-        long value() { return Math.min(previous, current); }
+        long value() {
+            return Math.min(previous, current);
+        }
     }
 }

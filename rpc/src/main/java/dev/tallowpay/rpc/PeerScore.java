@@ -17,7 +17,9 @@ final class PeerScore {
     private double costNanos;
     private long updatedAt;
 
-    PeerScore(long now) { updatedAt = now; }
+    PeerScore(long now) {
+        updatedAt = now;
+    }
 
     void record(Reply reply, long latencyNanos, long now) {
         double sample = reply instanceof Reply.Answer ? Math.min((double) latencyNanos, FAILURE_NANOS) : FAILURE_NANOS;
@@ -27,7 +29,9 @@ final class PeerScore {
     }
 
     /** Whether the peer is so good that no other needs a look. */
-    boolean cheap() { return costNanos <= TOLERANCE_NANOS; }
+    boolean cheap() {
+        return costNanos <= TOLERANCE_NANOS;
+    }
 
     /** The share of this peer's calls that should go to the other one instead. */
     double spillTo(PeerScore other, long now) {
@@ -36,7 +40,11 @@ final class PeerScore {
     }
 
     /** The share of its traffic that a peer should get this long after it was reached: its code may be cold. */
-    static double warmth(long connectedNanos) { return Math.min(1, 0.1 + (double) connectedNanos / WARM_UP_NANOS); }
+    static double warmth(long connectedNanos) {
+        return Math.min(1, 0.1 + (double) connectedNanos / WARM_UP_NANOS);
+    }
 
-    private double cost(long now) { return costNanos * Math.exp((updatedAt - now) / FADE_NANOS); }
+    private double cost(long now) {
+        return costNanos * Math.exp((updatedAt - now) / FADE_NANOS);
+    }
 }

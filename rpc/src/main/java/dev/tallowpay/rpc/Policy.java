@@ -18,5 +18,7 @@ public interface Policy {
     Service inbound(Node node, Service handler);
 
     /** Whether routes avoid a peer that is connected but has stopped answering pings. */
-    default boolean heedsSilence() { return true; }
+    default boolean heedsSilence() {
+        return true;
+    }
 }

@@ -92,7 +92,8 @@ final class Route implements Service {
     }
 
     private static double spill(Candidate from, Candidate to, long now) {
-        double forCold = 1 - PeerScore.warmth(now - from.link.establishedAt()) / PeerScore.warmth(now - to.link.establishedAt());
+        double forCold =
+                1 - PeerScore.warmth(now - from.link.establishedAt()) / PeerScore.warmth(now - to.link.establishedAt());
         return Math.max(from.score.spillTo(to.score, now), forCold - to.score.spillTo(from.score, now));
     }
 
@@ -125,7 +126,9 @@ final class Route implements Service {
 
     private boolean isUsable(Link link) {
         Outgoing connection = link.open();
-        return connection != null && connection.standing() == Standing.SERVING && !(heedsSilence && connection.heartbeat().silent());
+        return connection != null
+                && connection.standing() == Standing.SERVING
+                && !(heedsSilence && connection.heartbeat().silent());
     }
 
     private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {

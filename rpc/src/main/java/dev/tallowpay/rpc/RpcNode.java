@@ -37,57 +37,84 @@ public final class RpcNode implements Node, AutoCloseable {
         var bound = node.listener.bind().awaitUninterruptibly();
         if (!bound.isSuccess()) {
             node.close();
-            throw new IllegalStateException("cannot listen on " + settings.self().address() + ": " + bound.cause().getMessage(), bound.cause());
+            throw new IllegalStateException(
+                    "cannot listen on " + settings.self().address() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
         }
         node.loop.every(Links.TICK, node.links::tick);
         return node;
     }
 
     @Override
-    public Peer self() { return settings.self(); }
+    public Peer self() {
+        return settings.self();
+    }
 
     @Override
-    public Roster roster() { return settings.roster(); }
+    public Roster roster() {
+        return settings.roster();
+    }
 
     @Override
-    public Loop loop() { return loop; }
+    public Loop loop() {
+        return loop;
+    }
 
     @Override
-    public Service dependency(Tier tier) { return dependencies.computeIfAbsent(tier, Dependency::new); }
+    public Service dependency(Tier tier) {
+        return dependencies.computeIfAbsent(tier, Dependency::new);
+    }
 
     @Override
-    public void serve(Service handler) { listener.serve(callMetrics.countServed(policy.inbound(this, handler))); }
+    public void serve(Service handler) {
+        listener.serve(callMetrics.countServed(policy.inbound(this, handler)));
+    }
 
     @Override
-    public void advertise(Standing standing) { listener.advertise(standing); }
+    public void advertise(Standing standing) {
+        listener.advertise(standing);
+    }
 
     @Override
-    public Messenger messenger() { return messenger; }
+    public Messenger messenger() {
+        return messenger;
+    }
 
     @Override
-    public WorkObserver observer() { return observer; }
+    public WorkObserver observer() {
+        return observer;
+    }
 
     @Override
-    public PrometheusRegistry metrics() { return metrics; }
+    public PrometheusRegistry metrics() {
+        return metrics;
+    }
 
     /** Closes every connection and ends the loop. Calls in flight end as unknown for their callers. */
     @Override
-    public void close() { loop.stop(); }
+    public void close() {
+        loop.stop();
+    }
 
     /** One guarded route for each flow and shard, made when first used. */
     private final class Dependency implements Service {
         private final Tier tier;
         private final @Nullable Service[][] routes = new Service[Flow.values().length][roster().shards()];
 
-        Dependency(Tier tier) { this.tier = tier; }
+        Dependency(Tier tier) {
+            this.tier = tier;
+        }
 
         @Override
         public void call(Call call, Consumer<Reply> done) {
             Flow flow = call.context().flow();
             Service route = routes[flow.ordinal()][call.shard()];
             if (route == null) {
-                var wire = new Route(loop, links, Lane.of(roster(), self(), tier, call.shard()), policy.heedsSilence(), observer);
-                route = callMetrics.countMade(tier, flow, policy.outbound(RpcNode.this, tier, flow, call.shard(), wire));
+                var wire = new Route(
+                        loop, links, Lane.of(roster(), self(), tier, call.shard()), policy.heedsSilence(), observer);
+                route = callMetrics.countMade(
+                        tier, flow, policy.outbound(RpcNode.this, tier, flow, call.shard(), wire));
                 routes[flow.ordinal()][call.shard()] = route;
             }
             route.call(call, done);
@@ -107,6 +134,8 @@ public final class RpcNode implements Node, AutoCloseable {
         }
 
         @Override
-        public void onMessage(BiConsumer<Peer, byte[]> receiver) { listener.onMessage(receiver); }
+        public void onMessage(BiConsumer<Peer, byte[]> receiver) {
+            listener.onMessage(receiver);
+        }
     }
 }

@@ -11,4 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param turnPause the shortest time from one busy turn of the loop to the next, in which input
  *     gathers into batches
  */
-public record RpcSettings(Peer self, Roster roster, byte[] secret, @Nullable LinkTls tls, double retryShare, Duration turnPause) {}
+public record RpcSettings(
+        Peer self, Roster roster, byte[] secret, @Nullable LinkTls tls, double retryShare, Duration turnPause) {}

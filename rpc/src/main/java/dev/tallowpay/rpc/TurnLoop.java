@@ -32,7 +32,9 @@ final class TurnLoop implements Loop {
         netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
     }
 
-    void start() { thread.start(); }
+    void start() {
+        thread.start();
+    }
 
     /** Closes every channel and ends the thread. */
     void stop() {
@@ -59,7 +61,9 @@ final class TurnLoop implements Loop {
     }
 
     /** Netty would only log a failure. The state that it leaves cannot be trusted, so the process must hear of it. */
-    void report(Throwable bug) { thread.getUncaughtExceptionHandler().uncaughtException(thread, bug); }
+    void report(Throwable bug) {
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
+    }
 
     private void runOrReport(Runnable task) {
         try {
@@ -70,7 +74,9 @@ final class TurnLoop implements Loop {
     }
 
     @Override
-    public long nanos() { return System.nanoTime(); }
+    public long nanos() {
+        return System.nanoTime();
+    }
 
     @Override
     public void execute(Runnable task) {
@@ -90,11 +96,17 @@ final class TurnLoop implements Loop {
     }
 
     @Override
-    public void atEndOfTurn(Runnable action) { endOfTurn.add(action); }
+    public void atEndOfTurn(Runnable action) {
+        endOfTurn.add(action);
+    }
 
     @Override
-    public long previousPoll() { return previousPoll; }
+    public long previousPoll() {
+        return previousPoll;
+    }
 
     @Override
-    public EventLoop netty() { return netty; }
+    public EventLoop netty() {
+        return netty;
+    }
 }

@@ -8,7 +8,6 @@ import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Feedback;
-import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
@@ -84,7 +83,8 @@ public final class CoordinatedEdge implements Edge {
         }
         var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
         // A retry outside the budget travels as a probe, or the budgets further down would turn it back.
-        var context = new CallContext(attempt.flow(), deadline, attempt.trace(), visit != Visit.FIRST, deserted, new Feedback(), claim);
+        var context = new CallContext(
+                attempt.flow(), deadline, attempt.trace(), visit != Visit.FIRST, deserted, new Feedback(), claim);
         observer.started(WorkObserver.Work.HANDLER, context, now);
         pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
             path.learn(reply, context.feedback());

@@ -23,7 +23,11 @@ final class EdgeMetrics {
 
     EdgeMetrics(PrometheusRegistry registry) {
         this.registry = registry;
-        Counter arrivals = counter("tallowpay_edge_attempts_total", "Valid attempts. Those of kind first are the organic demand.", "flow", "kind");
+        Counter arrivals = counter(
+                "tallowpay_edge_attempts_total",
+                "Valid attempts. Those of kind first are the organic demand.",
+                "flow",
+                "kind");
         for (Flow flow : Flow.values()) {
             for (Visit visit : Visit.values()) {
                 if (flow.live()) {
@@ -31,33 +35,58 @@ final class EdgeMetrics {
                 }
             }
         }
-        unanswered = counter("tallowpay_edge_unanswered_total", "Attempts that were refused or ended unknown.", "flow", "outcome", "cause");
+        unanswered = counter(
+                "tallowpay_edge_unanswered_total",
+                "Attempts that were refused or ended unknown.",
+                "flow",
+                "outcome",
+                "cause");
         tickets = counter("tallowpay_edge_tickets_total", "Retries booked.", "flow");
-        gauge("tallowpay_edge_retry_share_ratio", "Retries per first attempt that every tier on the path allows.", Path::share);
-        gauge("tallowpay_edge_booked_ahead_seconds", "How far ahead the appointment book is full.", path -> path.backlogNanos() / 1e9);
+        gauge(
+                "tallowpay_edge_retry_share_ratio",
+                "Retries per first attempt that every tier on the path allows.",
+                Path::share);
+        gauge(
+                "tallowpay_edge_booked_ahead_seconds",
+                "How far ahead the appointment book is full.",
+                path -> path.backlogNanos() / 1e9);
     }
 
-    void arrived(Flow flow, Visit visit) { attempts[flow.ordinal()][visit.ordinal()].inc(); }
+    void arrived(Flow flow, Visit visit) {
+        attempts[flow.ordinal()][visit.ordinal()].inc();
+    }
 
     void ended(Flow flow, Verdict verdict) {
         switch (verdict.reply()) {
             case Reply.Answer _ -> {}
-            case Reply.Refused(Cause cause) -> unanswered.labelValues(flow.label(), "refused", cause.label()).inc();
-            case Reply.Unknown(Cause cause) -> unanswered.labelValues(flow.label(), "unknown", cause.label()).inc();
+            case Reply.Refused(Cause cause) ->
+                unanswered.labelValues(flow.label(), "refused", cause.label()).inc();
+            case Reply.Unknown(Cause cause) ->
+                unanswered.labelValues(flow.label(), "unknown", cause.label()).inc();
         }
         if (verdict.ticket() != null) {
             tickets.labelValues(flow.label()).inc();
         }
     }
 
-    void watch(Flow flow, int shard, Path path) { paths.add(new Watched(path, new String[] {flow.label(), Integer.toString(shard)})); }
+    void watch(Flow flow, int shard, Path path) {
+        paths.add(new Watched(path, new String[] {flow.label(), Integer.toString(shard)}));
+    }
 
     private Counter counter(String name, String help, String... labels) {
-        return Counter.builder().name(name).help(help).labelNames(labels).withoutExemplars().register(registry);
+        return Counter.builder()
+                .name(name)
+                .help(help)
+                .labelNames(labels)
+                .withoutExemplars()
+                .register(registry);
     }
 
     private void gauge(String name, String help, ToDoubleFunction<Path> value) {
-        GaugeWithCallback.builder().name(name).help(help).labelNames("flow", "shard")
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .labelNames("flow", "shard")
                 .callback(out -> paths.forEach(watched -> out.call(value.applyAsDouble(watched.path), watched.labels)))
                 .register(registry);
     }

@@ -40,7 +40,9 @@ final class Path {
         budget.fund(share);
     }
 
-    boolean admits(Visit retry) { return retry == Visit.BOOKED ? budget.admitBooked() : budget.admitWalkIn(); }
+    boolean admits(Visit retry) {
+        return retry == Visit.BOOKED ? budget.admitBooked() : budget.admitWalkIn();
+    }
 
     /** Only an answer has been down the whole path; a refusal can but lower what is known. */
     void learn(Reply reply, Feedback feedback) {
@@ -55,7 +57,11 @@ final class Path {
         return book.book(share * Math.max(floor, budget.firstAttemptsPerSecond()), patienceNanos);
     }
 
-    long backlogNanos() { return book.backlogNanos(); }
+    long backlogNanos() {
+        return book.backlogNanos();
+    }
 
-    double share() { return share; }
+    double share() {
+        return share;
+    }
 }

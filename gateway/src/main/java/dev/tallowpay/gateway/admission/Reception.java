@@ -68,7 +68,9 @@ final class Reception {
      */
     Verdict afterOwnSilence(Attempt attempt) {
         remember(attempt);
-        long patience = attempt.patienceNanos() > 0 ? attempt.patienceNanos() - attempt.deadline().remainingNanos(attempt.arrivedAt()) : USUAL_PATIENCE_NANOS;
+        long patience = attempt.patienceNanos() > 0
+                ? attempt.patienceNanos() - attempt.deadline().remainingNanos(attempt.arrivedAt())
+                : USUAL_PATIENCE_NANOS;
         OptionalLong wait = RetryPlan.afterSilence(patience, ThreadLocalRandom.current());
         return verdict(attempt, new Reply.Refused(Cause.EXPIRED), wait, 0);
     }
@@ -87,7 +89,8 @@ final class Reception {
     private Verdict verdict(Attempt attempt, Reply reply, OptionalLong wait, long backlogNanos) {
         if (wait.isEmpty()) {
             long spread = Math.clamp(backlogNanos, LEAST_HINT_SPREAD_NANOS, USUAL_PATIENCE_NANOS);
-            return new Verdict(reply, SHORTEST_HINT_NANOS + ThreadLocalRandom.current().nextLong(spread), null);
+            return new Verdict(
+                    reply, SHORTEST_HINT_NANOS + ThreadLocalRandom.current().nextLong(spread), null);
         }
         booked.add(attempt.intention());
         return new Verdict(reply, wait.getAsLong(), tickets.issue(attempt.intention(), wait.getAsLong()));

@@ -39,12 +39,17 @@ final class UnansweredIntentions {
         // The last row may be short; the first row stands in for its missing places.
         IntStream row = IntStream.range(0, width).map(column -> rowStart + column < count ? rowStart + column : column);
         IntStream column = IntStream.iterate(self % width, index -> index < count, index -> index + width);
-        alongRow = new Digest(true, row.filter(index -> index != self).mapToObj(gateways::get).toList());
-        downColumn = new Digest(false, column.filter(index -> index != self).mapToObj(gateways::get).toList());
+        alongRow = new Digest(
+                true, row.filter(index -> index != self).mapToObj(gateways::get).toList());
+        downColumn = new Digest(
+                false,
+                column.filter(index -> index != self).mapToObj(gateways::get).toList());
         node.messenger().onMessage((from, message) -> receive(ByteBuffer.wrap(message)));
     }
 
-    boolean contains(long intention) { return hashes.contains(intention); }
+    boolean contains(long intention) {
+        return hashes.contains(intention);
+    }
 
     void add(long intention) {
         if (!hashes.contains(intention)) {
@@ -54,7 +59,9 @@ final class UnansweredIntentions {
         hashes.add(intention);
     }
 
-    void remove(long intention) { hashes.remove(intention); }
+    void remove(long intention) {
+        hashes.remove(intention);
+    }
 
     private void receive(ByteBuffer digest) {
         boolean passOn = digest.get() == 1;

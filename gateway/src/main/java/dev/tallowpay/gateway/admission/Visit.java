@@ -11,5 +11,7 @@ enum Visit {
     /** Any other retry, whether it says so or was recognised. */
     WALK_IN;
 
-    String label() { return name().toLowerCase(Locale.ROOT); }
+    String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 }

@@ -15,7 +15,7 @@ public final class RecentHashes {
     /** Each entry is a 24-bit fingerprint and an 8-bit time stamp; zero is empty. */
     private final int[] entries;
 
-    /** @param capacity a power of two; each entry takes four bytes */
+    /** The capacity is a power of two; each entry takes four bytes. */
     public RecentHashes(int capacity, Clock clock) {
         if (capacity < WAYS || Integer.bitCount(capacity) != 1) {
             throw new IllegalArgumentException("capacity must be a power of two, at least " + WAYS + ": " + capacity);

@@ -83,7 +83,7 @@ sealed interface Frame {
         }
     }
 
-    /** @param dueAt when the request would be read if nothing were queued ahead of it */
+    /** A call. It would be read at {@code dueAt} if nothing were queued ahead of it. */
     record Request(
             int id,
             Flow flow,

@@ -41,7 +41,7 @@ public final class CoordinatedEdge implements Edge {
 
     private long lastFirstAttempt;
 
-    /** @param retryShare the retries per first attempt that this gateway will take */
+    /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare) {
         loop = node.loop();
         observer = node.observer();

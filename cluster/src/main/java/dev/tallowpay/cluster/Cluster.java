@@ -1,8 +1,10 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +49,9 @@ public final class Cluster {
         if (!folder.initialised()) {
             throw new InputException(dir + " holds no cluster; make one with 'up' or 'init'");
         }
-        return new Cluster(folder, folder.topology(), slot -> Launch.PRODUCTION, folder.host());
+        Topology topology = folder.topology();
+        Setup.checkShards(folder, topology);
+        return new Cluster(folder, topology, slot -> Launch.PRODUCTION, folder.host());
     }
 
     /** The same cluster, with nodes launched as the function says each time one is started. */
@@ -109,6 +113,15 @@ public final class Cluster {
         return folder.read(folder.tokenKey());
     }
 
+    /** A bearer token for {@code shopper:ID}, {@code merchant:ID} or {@code operator:ID}. */
+    public String token(String subject, Duration lifetime) {
+        try {
+            return new TokenMint(tokenKey()).mint(subject, Instant.now().plus(lifetime));
+        } catch (IllegalArgumentException e) {
+            throw new InputException("'" + subject + "' cannot have a token: " + e.getMessage());
+        }
+    }
+
     /** The certificate of the cluster's own authority, in PEM, for clients of a cluster with TLS. */
     public Path authorityFile() {
         return folder.authority().certificate();
@@ -155,7 +168,7 @@ public final class Cluster {
 
     /** Returns when this machine's nodes, spares aside, are ready and every shard takes writes. */
     public void awaitReady(Duration limit) {
-        new Readiness(this).await(limit);
+        new Readiness(this, limit).await();
     }
 
     /** Drains and stops these nodes, callers first, and kills any that take too long. */

@@ -5,14 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The command line of a node's JVM. journal/jvm-footprint.md has the measurements behind the flags. */
-public final class JvmCommand {
-    /** Set by the launcher script to the folder that holds the jars, native libraries and AOT cache. */
-    private static final String LIB_PROPERTY = "tallowpay.lib";
+final class JvmCommand {
+    /** Set by the launcher script to where the AOT cache is, if it has been made. */
+    private static final String AOT_CACHE_PROPERTY = "tallowpay.aot.cache";
 
     private static final List<String> FLAGS = List.of(
             // One loop does the work, so a parallel or concurrent collector would only add threads and barriers.
@@ -33,13 +32,13 @@ public final class JvmCommand {
     JvmCommand(Folder folder, Topology topology) {
         this.folder = folder;
         this.topology = topology;
-        Optional.ofNullable(System.getProperty(LIB_PROPERTY)).map(Path::of).ifPresent(lib -> {
-            common.add("-Djava.library.path=" + lib.resolve("native"));
-            Path cache = lib.resolve("node.aot");
-            if (Files.exists(cache)) {
-                common.add("-XX:AOTCache=" + cache);
-            }
-        });
+        common.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+        Path cache = Path.of(System.getProperty(AOT_CACHE_PROPERTY, ""));
+        if (Files.isRegularFile(cache)) {
+            // Mapped where it was made to lie, the cache's pages stay clean and all nodes share them.
+            common.addAll(
+                    List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        }
         // A node runs in the cluster's folder, where relative entries would mean something else.
         common.add("-cp");
         common.add(Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))

@@ -1,46 +1,120 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.cluster.NodeStatus.State;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Waits for a cluster to take writes, and says what is in the way if it does not. */
 final class Readiness {
-    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int GATEWAYS_AT_ONCE = 32;
     private static final int NAMES_SHOWN = 8;
-    private static final int LOG_LINES_SHOWN = 3;
+    private static final int LOG_LINES_SHOWN = 2;
 
     private final Cluster cluster;
+    private final Duration limit;
+    private final long deadline;
+    private final List<Slot> nodes;
 
-    Readiness(Cluster cluster) {
+    Readiness(Cluster cluster, Duration limit) {
         this.cluster = cluster;
+        this.limit = limit;
+        this.deadline = System.nanoTime() + limit.toNanos();
+        this.nodes = cluster.localSlots().stream().filter(slot -> !slot.spare()).toList();
     }
 
-    void await(Duration limit) {
-        long deadline = System.nanoTime() + limit.toNanos();
-        List<Slot> waiting =
-                cluster.localSlots().stream().filter(slot -> !slot.spare()).toList();
-        while (!waiting.isEmpty()) {
-            if (System.nanoTime() - deadline > 0) {
-                throw new ClusterException("not ready after " + limit.toSeconds() + " s: "
-                        + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
+    void await() {
+        // Shards first: it is the cheaper question to repeat while hundreds of JVMs are starting.
+        awaitShards();
+        List<Slot> waiting = nodes;
+        while (!(waiting = notReady(waiting)).isEmpty()) {
+            pause("these nodes are still starting: "
+                    + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
+        }
+    }
+
+    /**
+     * Looks up a key on every shard, through each of this machine's gateways or else another machine's. The look-up
+     * takes a checkout's path, only a leader with a majority answers it, and it leaves nothing behind.
+     */
+    void awaitShards() {
+        List<Slot> local =
+                nodes.stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
+        List<Slot> gateways = local.isEmpty() ? cluster.slots(Tier.GATEWAY).subList(0, 1) : local;
+        List<String> callers = oneCallerForEachShard();
+        try (ApiClient api = new ApiClient(cluster)) {
+            for (List<Slot> asked : List.of(gateways.subList(0, 1), gateways)) {
+                List<Slot> waiting = asked;
+                while (!waiting.isEmpty()) {
+                    List<Obstacle> obstacles = waiting.stream()
+                            .gather(Gatherers.mapConcurrent(GATEWAYS_AT_ONCE, gateway -> probe(api, gateway, callers)))
+                            .flatMap(Optional::stream)
+                            .toList();
+                    waiting = obstacles.stream().map(Obstacle::gateway).toList();
+                    if (!waiting.isEmpty()) {
+                        pause(obstacles.getFirst().description());
+                    }
+                }
             }
-            LockSupport.parkNanos(POLL.toNanos());
-            waiting = cluster.status(waiting).stream()
-                    .filter(status -> !ready(status))
-                    .map(NodeStatus::slot)
-                    .toList();
         }
     }
 
-    private boolean ready(NodeStatus status) {
-        if (status.state() == State.DOWN) {
-            throw new ClusterException(status.slot().name() + " has exited. " + logTail(status.slot()));
+    private record Obstacle(Slot gateway, String description) {}
+
+    private static Optional<Obstacle> probe(ApiClient api, Slot gateway, List<String> callers) {
+        for (int shard = 0; shard < callers.size(); shard++) {
+            try {
+                HttpResponse<String> answer = api.send(gateway, callers.get(shard), "GET /v1/keys/readiness", "");
+                if (answer.statusCode() != 200) {
+                    return Optional.of(new Obstacle(
+                            gateway, gateway.name() + " cannot reach shard " + shard + ": " + answer.body()));
+                }
+            } catch (IOException e) {
+                return Optional.of(
+                        new Obstacle(gateway, gateway.name() + " at " + gateway.url() + " does not answer: " + e));
+            }
         }
-        return status.state() == State.READY;
+        return Optional.empty();
+    }
+
+    private List<String> oneCallerForEachShard() {
+        Placement placement = new Placement(cluster.topology().shards());
+        return IntStream.range(0, placement.shards())
+                .mapToObj(shard -> IntStream.iterate(0, n -> n + 1)
+                        .mapToObj(n -> "operator:readiness-" + n)
+                        .filter(caller -> placement.shardOf(caller) == shard)
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+    }
+
+    private List<Slot> notReady(List<Slot> slots) {
+        return cluster.status(slots).stream()
+                .filter(status -> status.state() != State.READY)
+                .map(NodeStatus::slot)
+                .toList();
+    }
+
+    /** Rests before the next try, unless waiting has become pointless. */
+    private void pause(String obstacle) {
+        for (Slot node : nodes) {
+            if (cluster.pid(node).isEmpty()) {
+                throw new ClusterException(node.name() + " has exited. " + logTail(node));
+            }
+        }
+        if (System.nanoTime() - deadline > 0) {
+            throw new ClusterException("not ready after " + limit.toSeconds() + " s; " + obstacle);
+        }
+        LockSupport.parkNanos(POLL.toNanos());
     }
 
     private String logTail(Slot slot) {

@@ -1,0 +1,41 @@
+package dev.tallowpay.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallowpay.cluster.NodeStatus;
+import dev.tallowpay.cluster.NodeStatus.State;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Lists this machine's nodes, with leaders, lag, and who is shedding why.")
+final class StatusCommand implements Runnable {
+    private static final String ROW = "%-12s %-8s %8s  %s";
+    private static final Set<String> IN_COLUMNS = Set.of("name", "state", "pid");
+
+    @Mixin
+    private ClusterDir dir = new ClusterDir();
+
+    @Override
+    public void run() {
+        List<NodeStatus> nodes = dir.open().status();
+        System.out.println(ROW.formatted("NODE", "STATE", "PID", "DETAILS"));
+        for (NodeStatus node : nodes) {
+            String state = node.state() == State.DOWN && node.slot().spare()
+                    ? "spare"
+                    : node.state().name().toLowerCase(Locale.ROOT);
+            String pid = node.pid().isPresent() ? Long.toString(node.pid().getAsLong()) : "-";
+            System.out.println(ROW.formatted(node.slot().name(), state, pid, details(node.facts()))
+                    .stripTrailing());
+        }
+    }
+
+    private static String details(JsonNode facts) {
+        return facts.propertyStream()
+                .filter(fact -> !IN_COLUMNS.contains(fact.getKey()))
+                .map(fact -> fact.getKey() + "=" + fact.getValue().asText())
+                .collect(Collectors.joining(" "));
+    }
+}

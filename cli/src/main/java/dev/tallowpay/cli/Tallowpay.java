@@ -1,0 +1,64 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.InputException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tallowpay} command. The launcher script handles the commands that need the sources. */
+@Command(
+        name = "tallowpay",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = Tallowpay.Version.class,
+        description = "Runs a Tallowpay cluster, and the drills that check its promises.",
+        subcommands = {
+            InitCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            StartCommand.class,
+            StopCommand.class,
+            TokenCommand.class,
+        })
+public final class Tallowpay {
+    private Tallowpay() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        CommandLine commandLine = new CommandLine(new Tallowpay())
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(Tallowpay::explain);
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer(
+                        "  build     Builds, and makes the start-up cache; other commands do it as needed.",
+                        "  test      Checks format and lint, and runs all tests.",
+                        "  release   Packs an archive that runs without the sources or Maven.",
+                        "%nExit codes: 0 passed; 1 failed; 2 bad usage or input; 3 the drill was void.");
+        return commandLine;
+    }
+
+    /** Expected failures get their message alone. Anything else is a bug, and keeps its stack trace. */
+    private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        if (!(failure instanceof InputException || failure instanceof ClusterException)) {
+            throw failure;
+        }
+        command.getErr().println("tallowpay: " + failure.getMessage());
+        return failure instanceof InputException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"tallowpay " + Tallowpay.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.InputException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Prints a bearer token.")
+final class TokenCommand implements Runnable {
+    @Mixin
+    private ClusterDir dir = new ClusterDir();
+
+    @Parameters(paramLabel = "SUBJECT", description = "shopper:ID, merchant:ID or operator:ID.")
+    private String subject = "";
+
+    @Option(names = "--hours", paramLabel = "N", description = "How long it is good for. Default: ${DEFAULT-VALUE}.")
+    private int hours = 24;
+
+    @Override
+    public void run() {
+        if (hours < 1) {
+            throw new InputException("--hours must be at least 1");
+        }
+        System.out.println(dir.open().token(subject, Duration.ofHours(hours)));
+    }
+}

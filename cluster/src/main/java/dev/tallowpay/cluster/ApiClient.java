@@ -1,0 +1,54 @@
+package dev.tallowpay.cluster;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+
+/** Sends single attempts to a cluster's gateways, as any caller. It never retries; applications use the client library. */
+public final class ApiClient implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final Cluster cluster;
+    private final HttpClient http;
+
+    public ApiClient(Cluster cluster) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(TIMEOUT);
+        this.cluster = cluster;
+        this.http = (cluster.topology().tls()
+                        ? builder.sslContext(cluster.clientTls())
+                        : builder.version(HttpClient.Version.HTTP_1_1))
+                .build();
+    }
+
+    /**
+     * Sends one request and waits for its answer.
+     *
+     * @param request a method and a path, such as {@code GET /v1/account}
+     * @param headers names and values in turn
+     */
+    public HttpResponse<String> send(Slot gateway, String subject, String request, String body, String... headers)
+            throws IOException {
+        String[] methodAndPath = request.split(" ", 2);
+        HttpRequest.Builder builder = HttpRequest.newBuilder(gateway.url().resolve(methodAndPath[1]))
+                .method(methodAndPath[0], HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", "Bearer " + cluster.token(subject, Duration.ofDays(1)))
+                .timeout(TIMEOUT);
+        if (headers.length > 0) {
+            builder.headers(headers);
+        }
+        try {
+            return http.send(builder.build(), HttpResponse.BodyHandlers.ofString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("interrupted", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

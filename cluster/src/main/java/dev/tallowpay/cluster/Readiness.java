@@ -35,8 +35,7 @@ final class Readiness {
     void await() {
         // Shards first: it is the cheaper question to repeat while hundreds of JVMs are starting.
         awaitShards();
-        List<Slot> waiting = nodes;
-        while (!(waiting = notReady(waiting)).isEmpty()) {
+        for (List<Slot> waiting = notReady(nodes); !waiting.isEmpty(); waiting = notReady(waiting)) {
             pause("these nodes are still starting: "
                     + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
         }

@@ -9,10 +9,6 @@
   <artifactId>tallowpay-policies</artifactId>
   <description>What the harness plugs into nodes: comparison policies and the work recorder.</description>
 
-  <properties>
-    <resilience4j.version>2.4.0</resilience4j.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.tallowpay</groupId>
@@ -27,17 +23,10 @@
     <dependency>
       <groupId>io.github.resilience4j</groupId>
       <artifactId>resilience4j-bulkhead</artifactId>
-      <version>${resilience4j.version}</version>
     </dependency>
     <dependency>
       <groupId>io.github.resilience4j</groupId>
       <artifactId>resilience4j-circuitbreaker</artifactId>
-      <version>${resilience4j.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.github.resilience4j</groupId>
-      <artifactId>resilience4j-retry</artifactId>
-      <version>${resilience4j.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -13,6 +13,7 @@ public enum PolicyName {
     RESILIENCE4J_DEFAULTS("Resilience4j's breaker, bulkhead and retry as they come"),
     NETFLIX("concurrency-limits with per-sample AIMD, deadlines, device retries under a gRPC-style throttle"),
     NETFLIX_GRADIENT("concurrency-limits with Gradient2, deadlines, device retries under a gRPC-style throttle"),
+    NETFLIX_SPREAD("As netflix, but a device retries at a random moment within its whole patience"),
     NETFLIX_DEFAULTS("concurrency-limits as it comes (Vegas), deadlines, the retry settings of gRPC's example"),
     BROKEN_ACK_BEFORE_SYNC("The product, but replicas acknowledge before they sync"),
     BROKEN_NO_KEY_CHECK("The product, but the store forgets idempotency keys"),
@@ -45,12 +46,12 @@ public enum PolicyName {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    public String description() {
-        return description;
+    /** Whether it replaces the product's overload control as a whole, on servers and devices. */
+    public boolean isRival() {
+        return this != COORDINATED && !name().startsWith("BROKEN_");
     }
 
-    /** Whether devices run our own client library under this policy. */
-    public boolean usesOwnClient() {
-        return this == COORDINATED || name().startsWith("BROKEN_");
+    public String description() {
+        return description;
     }
 }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,7 +21,6 @@ import java.util.Map;
  */
 public final class WorkLog {
     public static final long BUCKET_NANOS = 10_000_000;
-    public static final Duration LIMIT_PERIOD = Duration.ofMillis(250);
 
     private final long start;
     private final int buckets;
@@ -58,21 +56,47 @@ public final class WorkLog {
     private void add(Path file) throws IOException {
         String node = WorkFile.nodeOf(file);
         Tier tier = Tier.valueOf(node.substring(0, node.indexOf('-')).toUpperCase(Locale.ROOT));
-        long[][] ofTier = counts[tier.ordinal()];
-        long[] handled = {0};
-        WorkFile.Counts sum = (series, at, count) -> {
-            totals[series] += count;
-            long bucket = Math.floorDiv(at - start + BUCKET_NANOS / 2, BUCKET_NANOS);
-            if (bucket >= 0 && bucket < buckets) {
-                if (ofTier[series] == null) {
-                    ofTier[series] = new long[buckets];
+        Incarnation incarnation = new Incarnation(counts[tier.ordinal()]);
+        WorkFile.read(file, incarnation, samples::add);
+        handledByNode.merge(node, incarnation.handled, Long::sum);
+    }
+
+    /** Adds one process's counts to those of its tier. */
+    private final class Incarnation implements WorkFile.Counts {
+        private final long[][] ofTier;
+        private long handled;
+        private long limitSince;
+        private int limit;
+
+        Incarnation(long[][] ofTier) {
+            this.ofTier = ofTier;
+        }
+
+        @Override
+        public void add(int series, long bucketStart, int count) {
+            long bucket = Math.floorDiv(bucketStart - start + BUCKET_NANOS / 2, BUCKET_NANOS);
+            if (series == Series.LIMIT) {
+                // A limit holds until the next note of it, also through a freeze.
+                for (long held = Math.max(0, limitSince); held < Math.min(bucket, buckets); held++) {
+                    put(series, held, limit);
                 }
-                ofTier[series][(int) bucket] += count;
-                handled[0] += Series.isLiveHandler(series) ? count : 0;
+                limitSince = bucket;
+                limit = count;
+                return;
             }
-        };
-        WorkFile.read(file, sum, samples::add);
-        handledByNode.merge(node, handled[0], Long::sum);
+            totals[series] += count;
+            if (bucket >= 0 && bucket < buckets) {
+                put(series, bucket, count);
+                handled += Series.isLiveHandler(series) ? count : 0;
+            }
+        }
+
+        private void put(int series, long bucket, int count) {
+            if (ofTier[series] == null) {
+                ofTier[series] = new long[buckets];
+            }
+            ofTier[series][(int) bucket] += count;
+        }
     }
 
     /** Calls of one flow that any node sent to an inner tier, counted as they were written. */
@@ -102,8 +126,8 @@ public final class WorkLog {
         return sum(Series.LATE, Tier.values());
     }
 
-    /** Each node's concurrency limit, noted in one bucket of every {@link #LIMIT_PERIOD}. */
-    public long[] limitNotes(Tier tier) {
+    /** The tier's concurrency limits for payments, summed over its nodes and routes: a level, not a count. */
+    public long[] limits(Tier tier) {
         return sum(Series.LIMIT, tier);
     }
 

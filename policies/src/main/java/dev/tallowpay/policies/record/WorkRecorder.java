@@ -40,8 +40,8 @@ public final class WorkRecorder implements WorkObserver {
         this.previousPoll = previousPoll;
     }
 
-    /** Notes the sum of this node's concurrency limits; call it once every {@link WorkLog#LIMIT_PERIOD}. */
-    public void limit(int limit) {
+    /** Notes the sum of this node's concurrency limits. */
+    void limit(int limit) {
         file.add(Series.LIMIT, now(), limit);
     }
 

@@ -1,0 +1,88 @@
+package dev.tallowpay.policies;
+
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.node.Assembly;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.policies.broken.BrokenEdges;
+import dev.tallowpay.policies.broken.InnerRetry;
+import dev.tallowpay.policies.broken.NoKeyCheck;
+import dev.tallowpay.policies.broken.RelativeDeadlines;
+import dev.tallowpay.policies.broken.UnsyncedDisk;
+import dev.tallowpay.policies.record.LimitSampler;
+import dev.tallowpay.policies.record.WorkRecorder;
+import dev.tallowpay.policies.rivals.NaivePolicy;
+import dev.tallowpay.policies.rivals.NetflixPolicy;
+import dev.tallowpay.policies.rivals.OpenEdge;
+import dev.tallowpay.policies.rivals.Resilience4jPolicy;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Policy;
+import dev.tallowpay.rpc.WorkObserver;
+import dev.tallowpay.store.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** Puts together the node that a policy's name stands for. Whatever is not replaced here is the product. */
+final class HarnessAssembly implements Assembly {
+    private final HarnessSettings settings;
+
+    HarnessAssembly(HarnessSettings settings) {
+        this.settings = settings;
+    }
+
+    @Override
+    public Policy policy() {
+        return switch (settings.policy()) {
+            case NAIVE -> new NaivePolicy();
+            case RESILIENCE4J -> Resilience4jPolicy.tuned();
+            case RESILIENCE4J_DEFAULTS -> Resilience4jPolicy.defaults();
+            case NETFLIX, NETFLIX_SPREAD -> NetflixPolicy.aimd();
+            case NETFLIX_GRADIENT -> NetflixPolicy.gradient();
+            case NETFLIX_DEFAULTS -> NetflixPolicy.defaults();
+            case BROKEN_NO_KEY_CHECK -> new NoKeyCheck();
+            case BROKEN_INNER_RETRY -> new InnerRetry();
+            case BROKEN_RELATIVE_DEADLINES -> new RelativeDeadlines();
+            case COORDINATED, BROKEN_ACK_BEFORE_SYNC, BROKEN_TIMEOUT_REFUSED, BROKEN_SLOW_BREAKER ->
+                Assembly.super.policy();
+        };
+    }
+
+    @Override
+    public Edge edge(Node node, byte[] secret) {
+        if (settings.policy().isRival()) {
+            return new OpenEdge(node);
+        }
+        Edge product = Assembly.super.edge(node, secret);
+        return switch (settings.policy()) {
+            case BROKEN_TIMEOUT_REFUSED -> BrokenEdges.callingTimeoutsRefused(product);
+            case BROKEN_SLOW_BREAKER -> BrokenEdges.withSlowBreaker(product, node.loop());
+            default -> product;
+        };
+    }
+
+    @Override
+    public StoreSettings store(Path dataDir) {
+        StoreSettings product = Assembly.super.store(dataDir);
+        return settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC
+                ? new StoreSettings(dataDir, new UnsyncedDisk(), product.witnesses())
+                : product;
+    }
+
+    @Override
+    public WorkObserver observer(Peer self) {
+        try {
+            return new WorkRecorder(settings.recordDir(), self.name(), settings.clock(), Clock.SYSTEM);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Node decorate(Node node) {
+        WorkRecorder recorder = (WorkRecorder) node.observer();
+        recorder.watchTurns(node.loop()::previousPoll);
+        LimitSampler.start(node, recorder);
+        return node;
+    }
+}

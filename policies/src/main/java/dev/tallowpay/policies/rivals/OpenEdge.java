@@ -1,0 +1,31 @@
+package dev.tallowpay.policies.rivals;
+
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Tier;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** A gateway that books nothing: every attempt goes to the rival's guard, and every hint is one second. */
+public final class OpenEdge implements Edge {
+    private static final long HINT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Service pricing;
+
+    public OpenEdge(Node node) {
+        pricing = node.dependency(Tier.PRICING);
+    }
+
+    @Override
+    public void submit(Attempt attempt, Consumer<Verdict> done) {
+        CallContext context = CallContext.of(attempt.flow(), attempt.deadline(), attempt.trace());
+        pricing.call(
+                new Call(context, attempt.shard(), attempt.request().toByteArray()),
+                reply -> done.accept(new Verdict(reply, HINT_NANOS, null)));
+    }
+}

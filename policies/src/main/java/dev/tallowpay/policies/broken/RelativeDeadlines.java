@@ -19,8 +19,8 @@ public final class RelativeDeadlines extends ProductWithAFlaw {
             CallContext sent = call.context();
             Deadline revived =
                     new Deadline(sent.deadline().nanos() + sent.feedback().queuedNanos());
-            CallContext read =
-                    new CallContext(sent.flow(), revived, sent.trace(), sent.retry(), sent.probe(), new Feedback(), sent.claim());
+            CallContext read = new CallContext(
+                    sent.flow(), revived, sent.trace(), sent.retry(), sent.probe(), new Feedback(), sent.claim());
             door.call(new Call(read, call.shard(), call.body()), done);
         };
     }

@@ -12,7 +12,7 @@ import java.time.Duration;
  */
 public final class QueueDelayLimit implements ConcurrencyLimit {
     /** No class of traffic is starved, and there are always samples to learn from. */
-    private static final double FLOOR = 2;
+    static final double FLOOR = 2;
 
     private static final double CALM_LIMIT = 1024;
     private static final double HICCUP_NANOS = 250e6;
@@ -67,7 +67,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         long elapsed = now - windowStart;
         // A window shorter than one round trip would react again before the last change had shown.
         if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / weights) {
-            adjust(weights / elapsed, Math.max(1, latencySum / weights), queuedSum / weights);
+            adjust(weights / elapsed, Math.max(1, latencySum / weights), Math.max(0, queuedSum / weights));
             startWindow(now);
         }
     }

@@ -1,0 +1,94 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+
+/**
+ * A {@link QueueDelayLimit} for a dependency that does not report its queueing: whatever latency
+ * exceeds a learned baseline is taken for it.
+ *
+ * <p>The baseline rises only on evidence. If latency stays high with the limit at its floor,
+ * it is not a queue of ours. So overload never ratchets it up, and nothing is refused just
+ * to measure it.
+ */
+public final class InferredDelayLimit implements ConcurrencyLimit {
+    private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
+    private static final int WINDOW_SAMPLES = 16;
+
+    /** Latency within this factor of the baseline is noise. */
+    private static final double TOLERANCE = 1.2;
+
+    /** The first window at the floor may still hold calls from before the cut. */
+    private static final int PROOF_WINDOWS = 2;
+
+    private final QueueDelayLimit limit;
+    private final double targetNanos;
+    private double baseline = Double.NaN;
+
+    private int windowsAtFloor;
+
+    private long windowStart;
+    private int samples;
+    private double latencySum;
+    private double squareSum;
+    private double noise;
+
+    public InferredDelayLimit(Duration target, Clock clock) {
+        this.limit = new QueueDelayLimit(target, clock);
+        this.targetNanos = (double) target.toNanos();
+        this.windowStart = clock.nanos();
+    }
+
+    @Override
+    public double current() {
+        return limit.current();
+    }
+
+    @Override
+    public void reached() {
+        limit.reached();
+    }
+
+    @Override
+    public void resume(long now) {
+        limit.resume(now);
+        startWindow(now);
+    }
+
+    @Override
+    public void sample(long now, int weight, long latencyNanos, long unusedQueuedNanos) {
+        if (Double.isNaN(baseline)) {
+            baseline = (double) latencyNanos;
+        }
+        samples++;
+        latencySum += (double) latencyNanos;
+        squareSum += (double) latencyNanos * latencyNanos;
+        // Not clamped at zero: among mixed calls the quick ones must offset the slow ones.
+        limit.sample(now, weight, latencyNanos, (long) (latencyNanos - TOLERANCE * baseline - noise));
+        long elapsed = now - windowStart;
+        if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / samples) {
+            learn(latencySum / samples);
+            startWindow(now);
+        }
+    }
+
+    private void learn(double latency) {
+        // Three standard errors: how far a window's mean strays by the mix of calls alone.
+        noise += (3 * Math.sqrt(Math.max(0, squareSum / samples - latency * latency) / samples) - noise) / 4;
+        if (latency <= TOLERANCE * baseline + noise + targetNanos) {
+            baseline -= Math.max(0, baseline - latency) / 8;
+            windowsAtFloor = 0;
+        } else if (limit.current() > QueueDelayLimit.FLOOR) {
+            windowsAtFloor = 0;
+        } else if (++windowsAtFloor >= PROOF_WINDOWS) {
+            baseline = latency;
+            windowsAtFloor = 0;
+        }
+    }
+
+    private void startWindow(long now) {
+        windowStart = now;
+        samples = 0;
+        latencySum = 0;
+        squareSum = 0;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tallowpay.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QueueDelayLimitTest extends LimitBehaviour {
+    @Override
+    ConcurrencyLimit limit(Duration target, Clock clock) {
+        return new QueueDelayLimit(target, clock);
+    }
+
+    @Test
+    void shedsTheClassWithTheLowerTargetFirstButNeverStarvesIt() {
+        Backend backend = rig.backend(4000, 0.005);
+        Traffic checkouts = rig.send(backend, t -> 3000);
+        Traffic reads = rig.send(rig.gates(Duration.ofMillis(20)), backend, t -> 9000, Claim.ANONYMOUS);
+        rig.time.runUntil(63);
+        assertThat(checkouts.goodShare(5, 60)).isGreaterThan(0.99);
+        assertThat(reads.goodPerSecond(5, 60)).isGreaterThan(500);
+    }
+
+    @Test
+    void aHotTenantTakesOnlyWhatTheOthersLeave() {
+        Backend backend = rig.backend(4000, 0.005);
+        List<Gate> gates = rig.gates(Rig.TARGET);
+        Traffic hot = rig.send(gates, backend, t -> 12_000, new Claim(0, 0x7a11_0000_0000_0001L, 1));
+        var rest = new Traffic(
+                rig.time,
+                gates,
+                backend,
+                t -> 2000,
+                () -> new Claim(rig.random.nextLong(), rig.random.nextLong(), 1),
+                2);
+        rig.time.runUntil(33);
+        assertThat(rest.goodShare(5, 30)).isGreaterThan(0.98);
+        assertThat(hot.goodPerSecond(5, 30)).isGreaterThan(1800);
+    }
+}

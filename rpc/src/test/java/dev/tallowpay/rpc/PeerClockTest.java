@@ -1,0 +1,35 @@
+package dev.tallowpay.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class PeerClockTest {
+    private static final long MILLI = 1_000_000;
+
+    @Property(seed = "21")
+    void aDeadlineNeverArrivesLateWhateverTheOffsetDriftAndPauses(
+            @ForAll long offset, @ForAll @IntRange(min = -900, max = 900) int driftPpm, @ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        LongUnaryOperator peer = ours -> offset + ours + ours / 1_000_000 * driftPpm;
+        long now = 2 * MILLI;
+        var clock = new PeerClock(0, peer.applyAsLong(MILLI), now);
+        for (int i = 0; i < 200; i++) {
+            long sentAt = now + random.nextLong(2000 * MILLI);
+            long stampedAt = sentAt + delay(random);
+            now = stampedAt + delay(random);
+            clock.observe(sentAt, peer.applyAsLong(stampedAt), peer.applyAsLong(stampedAt), now);
+            long deadline = now + 2000 * MILLI;
+            long early = peer.applyAsLong(deadline) - clock.noLaterThan(deadline);
+            assertThat(early).isBetween(0L, now - stampedAt + 5 * MILLI);
+        }
+    }
+
+    private static long delay(SplittableRandom random) {
+        return random.nextInt(20) == 0 ? 4000 * MILLI : random.nextLong(10_000, MILLI);
+    }
+}

@@ -1,0 +1,174 @@
+package dev.tallowpay.rpc;
+
+import static dev.tallowpay.rpc.TestCluster.call;
+import static dev.tallowpay.rpc.TestCluster.context;
+import static dev.tallowpay.rpc.TestCluster.serve;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RpcNodeTest {
+    private static final Service ECHO = (call, done) -> done.accept(new Reply.Answer(call.body()));
+
+    private final TestCluster cluster = new TestCluster();
+    private final RpcNode gateway = cluster.start(Tier.GATEWAY, 0);
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void carriesALargeCallAndItsContextAndNeverLengthensTheDeadline() {
+        List<CallContext> seen = new CopyOnWriteArrayList<>();
+        serve(cluster.start(Tier.PRICING, 0), (call, done) -> {
+            seen.add(call.context());
+            ECHO.call(call, done);
+        });
+        awaitAnswer();
+        byte[] body = new byte[3 << 20];
+        new SplittableRandom(1).nextBytes(body);
+        CallContext sent = context(gateway, Duration.ofSeconds(10));
+
+        assertThat(((Reply.Answer) call(gateway, sent, body)).body()).isEqualTo(body);
+        assertThat(seen.getLast().trace()).isEqualTo(sent.trace());
+        assertThat(seen.getLast().deadline().nanos())
+                .isLessThanOrEqualTo(sent.deadline().nanos());
+    }
+
+    @Test
+    void aCallThatExpiresInAPausedNodesSocketIsUnknownAndNeverStarts() {
+        var started = new AtomicInteger();
+        RpcNode pricing = serve(cluster.start(Tier.PRICING, 0), (call, done) -> {
+            started.addAndGet(call.body().length);
+            ECHO.call(call, done);
+        });
+        awaitAnswer();
+        var paused = new CompletableFuture<Boolean>();
+        var resume = new CompletableFuture<Boolean>();
+        pricing.loop().execute(() -> {
+            paused.complete(true);
+            resume.join();
+        });
+        paused.join();
+
+        Reply reply = call(gateway, context(gateway, Duration.ofMillis(500)), new byte[1]);
+        resume.complete(true);
+        awaitAnswer();
+
+        assertThat(reply).isEqualTo(new Reply.Unknown(Cause.EXPIRED));
+        assertThat(started).hasValue(0);
+    }
+
+    @Test
+    void aLostConnectionEndsItsCallsAsUnknownAndARestartedPeerIsFoundAgain() {
+        RpcNode pricing = cluster.start(Tier.PRICING, 0);
+        serve(pricing, (call, done) -> {
+            if (call.body().length == 0) {
+                ECHO.call(call, done);
+            } else {
+                pricing.close();
+            }
+        });
+        awaitAnswer();
+        assertThat(call(gateway, context(gateway, Duration.ofSeconds(10)), new byte[1]))
+                .isEqualTo(new Reply.Unknown(Cause.UNAVAILABLE));
+        assertThat(call(gateway)).isInstanceOf(Reply.Refused.class);
+        pricing.close();
+        serve(cluster.start(Tier.PRICING, 0), ECHO);
+        awaitAnswer();
+    }
+
+    @Test
+    void theLeastAllowanceOnThePathComesBack() {
+        RpcNode pricing = cluster.start(Tier.PRICING, 0);
+        serve(pricing, (call, done) -> pricing.dependency(Tier.LEDGER).call(call, done));
+        serve(cluster.start(Tier.LEDGER, 0, TestCluster.SECRET, 0.05), ECHO);
+        awaitAnswer();
+        CallContext context = context(gateway, Duration.ofSeconds(10));
+        call(gateway, context, new byte[0]);
+        assertThat(context.feedback().retryShare()).isCloseTo(0.05, within(1e-6));
+    }
+
+    @Test
+    void aTierEnforcesItsOwnShareOnRetries() {
+        serve(cluster.start(Tier.PRICING, 0), ECHO);
+        awaitAnswer();
+        List<Reply> replies = IntStream.range(0, 500)
+                .mapToObj(i ->
+                        call(gateway, context(gateway, Duration.ofSeconds(10)).asRetry(), new byte[0]))
+                .toList();
+        assertThat(replies)
+                .filteredOn(new Reply.Refused(Cause.RETRY_BUDGET)::equals)
+                .hasSizeGreaterThan(400);
+    }
+
+    @Test
+    void trafficLeavesANodeThatFailsFastAndReturnsWhenItHeals() {
+        var sick = new AtomicInteger(1);
+        var reached = new AtomicInteger();
+        serve(cluster.start(Tier.PRICING, 0), (call, done) -> {
+            reached.incrementAndGet();
+            done.accept(sick.get() == 1 ? new Reply.Refused(Cause.UNAVAILABLE) : new Reply.Answer(new byte[0]));
+        });
+        serve(cluster.start(Tier.PRICING, 1), ECHO);
+        serve(cluster.start(Tier.PRICING, 2), ECHO);
+        awaitAnswer();
+        IntStream.range(0, 3000).forEach(i -> call(gateway));
+        assertThat(reached.get()).as("a fair share would be 1000").isLessThan(150);
+
+        sick.set(0);
+        await().until(() -> {
+            reached.set(0);
+            IntStream.range(0, 300).forEach(i -> call(gateway));
+            return reached.get() > 70;
+        });
+    }
+
+    @Test
+    void aNodeWithAnotherSecretIsNotCalled() {
+        byte[] other = new byte[32];
+        other[0] = 1;
+        serve(cluster.start(Tier.PRICING, 0, other, 0.1), ECHO);
+        assertThat(call(gateway)).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+    }
+
+    @Test
+    void garbageClosesItsOwnConnectionAndNothingElse() throws IOException {
+        InetSocketAddress address =
+                serve(cluster.start(Tier.PRICING, 0), ECHO).self().address();
+        var random = new SplittableRandom(9);
+        for (int i = 0; i < 200; i++) {
+            byte[] frames = new byte[256];
+            random.nextBytes(frames);
+            System.arraycopy(
+                    new byte[] {0, 0, 0, (byte) random.nextInt(1, 100), (byte) random.nextInt(10)}, 0, frames, 0, 5);
+            try (var socket = new Socket(address.getAddress(), address.getPort())) {
+                socket.setSoTimeout(10_000);
+                socket.getOutputStream().write(frames);
+                assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+            } catch (SocketException reset) {
+                assertThat(reset).hasMessageContaining("reset");
+            }
+        }
+        awaitAnswer();
+    }
+
+    private void awaitAnswer() {
+        await().until(() -> call(gateway) instanceof Reply.Answer);
+    }
+}

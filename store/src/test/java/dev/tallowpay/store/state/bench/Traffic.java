@@ -1,0 +1,137 @@
+package dev.tallowpay.store.state.bench;
+
+import static dev.tallowpay.store.state.Build.add;
+import static dev.tallowpay.store.state.Build.append;
+import static dev.tallowpay.store.state.Build.applying;
+import static dev.tallowpay.store.state.Build.atLeast;
+import static dev.tallowpay.store.state.Build.declining;
+import static dev.tallowpay.store.state.Build.delete;
+import static dev.tallowpay.store.state.Build.deliver;
+import static dev.tallowpay.store.state.Build.fewerRows;
+import static dev.tallowpay.store.state.Build.ownersOn;
+import static dev.tallowpay.store.state.Build.put;
+import static dev.tallowpay.store.state.Build.rowCounter;
+import static dev.tallowpay.store.state.Build.scan;
+import static dev.tallowpay.store.state.Build.send;
+import static dev.tallowpay.store.state.Build.text;
+import static dev.tallowpay.store.state.Build.total;
+import static dev.tallowpay.store.state.Build.transaction;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.Condition;
+import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.OnceKey;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.StoreRequest;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * What shard 0 of ten sees of Tallowpay at full size: 200,000 shoppers, chosen evenly, and 50,000
+ * merchants with skewed sales. Requests have the shapes and sizes of the ledger's and pricing's.
+ */
+final class Traffic {
+    static final int SHARDS = 10;
+
+    private static final Counter SHOPPER_BALANCE = total(0, 100_000_000);
+    private static final Counter MERCHANT_BALANCE = total(0, 0);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<String> shoppers = ownersOn(0, SHARDS, "shopper:s", 200_000);
+    private final List<List<String>> merchants = IntStream.range(0, SHARDS)
+            .mapToObj(shard -> ownersOn(shard, SHARDS, "merchant:m", 5_000))
+            .toList();
+    private final long[] delivered = new long[SHARDS];
+
+    String busiestMerchant() {
+        return merchants.getFirst().getFirst();
+    }
+
+    String shopper() {
+        return shoppers.get(random.nextInt(shoppers.size()));
+    }
+
+    StoreRequest checkout() {
+        String shopper = shopper();
+        String merchant = merchantOn(random.nextInt(SHARDS));
+        String order = orderId(shopper);
+        long amount = random.nextInt(100, 10_000);
+        return transaction(
+                shopper,
+                newKey(),
+                applying(add(SHOPPER_BALANCE, -amount), append(0, event(merchant, order)))
+                        .addConditions(atLeast(SHOPPER_BALANCE, amount))
+                        .addSends(credit(merchant, shopper, order, amount)),
+                declining().setResult(text("poor")));
+    }
+
+    /** Two edits in three add a line, of which a cart has at most eight; the others remove one. */
+    StoreRequest cartEdit() {
+        String line = "cm17/sku-" + random.nextInt(8);
+        OnceKey.Builder key = newKey().setExpires(true);
+        if (random.nextInt(3) == 0) {
+            return transaction(shopper(), key, applying(delete(line)).addReads(scan("c", "", 100)));
+        }
+        return transaction(
+                shopper(),
+                key,
+                applying(add(rowCounter(line), 1))
+                        .addConditions(Condition.newBuilder().setRowMissing(line))
+                        .addConditions(fewerRows("c", 100)),
+                applying(add(rowCounter(line), 1))
+                        .addConditions(Condition.newBuilder().setRowExists(line))
+                        .addConditions(atLeast(rowCounter(line), 0)));
+    }
+
+    /** The next credits from another shard's checkouts. */
+    StoreRequest delivery(int source, int sends) {
+        Parcel.Builder parcel = Parcel.newBuilder().setSource(source).setFirstSequence(delivered[source] + 1);
+        for (int i = 0; i < sends; i++) {
+            String shopper = shopper();
+            parcel.addSends(
+                    credit(merchantOn(0), shopper, orderId(shopper), 2_598).toByteString());
+        }
+        delivered[source] += sends;
+        return deliver(parcel.build());
+    }
+
+    private Send credit(String merchant, String shopper, String order, long amount) {
+        return send(
+                merchant,
+                add(MERCHANT_BALANCE, amount),
+                append(0, event(shopper, order)),
+                put("o" + order, ByteString.EMPTY, amount, false));
+    }
+
+    /** Rank r is chosen about as often as 1/r. */
+    private String merchantOn(int shard) {
+        List<String> ranked = merchants.get(shard);
+        return ranked.get((int) Math.pow(ranked.size(), random.nextDouble()) - 1);
+    }
+
+    private OnceKey.Builder newKey() {
+        return OnceKey.newBuilder()
+                .setKey(new UUID(random.nextLong(), random.nextLong()).toString())
+                .setFingerprint(noise(8))
+                .setRequestId(Long.toHexString(random.nextLong()));
+    }
+
+    private String orderId(String shopper) {
+        return Base64.getUrlEncoder().encodeToString(noise(15).toByteArray()) + "."
+                + shopper.substring("shopper:".length());
+    }
+
+    private ByteString event(String counterparty, String order) {
+        return text(counterparty + order + "kind, tags").concat(noise(7));
+    }
+
+    private ByteString noise(int bytes) {
+        byte[] noise = new byte[bytes];
+        random.nextBytes(noise);
+        return ByteString.copyFrom(noise);
+    }
+}

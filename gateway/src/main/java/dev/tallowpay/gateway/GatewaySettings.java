@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway;
 
+import dev.tallowpay.gateway.http.HttpLimits;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,166 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Limits;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.http.Header;
+import dev.tallowpay.gateway.http.Outbound;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import io.netty.util.AsciiString;
+import java.lang.System.Logger.Level;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns verdicts and bad requests into HTTP answers. This is the one place that chooses an {@code Outcome}. */
+final class Answers {
+    static final AsciiString JSON = AsciiString.cached("application/json");
+
+    private static final System.Logger LOG = System.getLogger(Answers.class.getName());
+    private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+    private static final AsciiString APPLIED = AsciiString.cached("applied");
+    private static final AsciiString NOT_APPLIED = AsciiString.cached("not_applied");
+    private static final AsciiString REFUSED = AsciiString.cached("refused");
+    private static final AsciiString UNKNOWN = AsciiString.cached("unknown");
+
+    /** How long a credit takes to reach the other party when all is well. */
+    private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final JsonWriter writer = new JsonWriter();
+
+    // Written once, because these are the answers of a gateway that has no CPU to spare.
+    private final Map<Problem, byte[]> refusedBodies = new EnumMap<>(Problem.class);
+    private final Map<Problem, byte[]> unknownBodies = new EnumMap<>(Problem.class);
+
+    Outbound to(BadRequest bad, boolean write) {
+        return problem(bad.problem, bad.detail, json -> {})
+                .with(Header.OUTCOME, write ? REFUSED : null)
+                .with(Header.WWW_AUTHENTICATE, bad.problem.status == 401 ? "Bearer" : null);
+    }
+
+    Outbound to(Verdict verdict, String caller, boolean write) {
+        return switch (verdict.reply()) {
+            case Reply.Answer answer -> answered(answer, caller, write);
+            case Reply.Refused refused ->
+                hinted(refused(problemOf(refused.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
+            case Reply.Unknown unknown ->
+                hinted(unknown(problemOf(unknown.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
+        };
+    }
+
+    private Outbound answered(Reply.Answer answer, String caller, boolean write) {
+        try {
+            Response response = answer.as(Response.parser());
+            if (response.hasRejection()) {
+                return rejected(response.getRejection()).with(Header.OUTCOME, write ? REFUSED : null);
+            }
+            Outbound settled = response.hasDecline()
+                    ? declined(response).with(Header.OUTCOME, NOT_APPLIED)
+                    : new Outbound(
+                                    Results.status(response),
+                                    JSON,
+                                    writer.object(json -> Results.write(json, response, caller)))
+                            .with(Header.OUTCOME, write ? APPLIED : null);
+            return settled.with(Header.REPLAYED, response.getReplayed() ? "true" : null);
+        } catch (RuntimeException e) {
+            // Perhaps from a newer version. The write may well have been applied.
+            LOG.log(Level.ERROR, "could not understand an answer from the pricing tier", e);
+            return hinted(unknown(Problem.UNAVAILABLE, write), SETTLEMENT_NANOS, null);
+        }
+    }
+
+    private Outbound declined(Response response) {
+        Decline decline = response.getDecline();
+        Problem problem =
+                switch (decline.getReason()) {
+                    case INSUFFICIENT_FUNDS -> Problem.INSUFFICIENT_FUNDS;
+                    case TOTAL_DIFFERS -> Problem.TOTAL_DIFFERS;
+                    case REFUND_EXCEEDS_PAYMENT -> Problem.REFUND_EXCEEDS_PAYMENT;
+                    case CART_FULL -> Problem.CART_FULL;
+                    case ISSUE_LIMIT_REACHED -> Problem.ISSUE_LIMIT_REACHED;
+                    case KEY_CLOSED -> Problem.KEY_CLOSED;
+                    case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown decline");
+                };
+        boolean differs = problem == Problem.TOTAL_DIFFERS;
+        String detail = (differs ? "the total was " + decline.getTotal() + "; " : "")
+                + "nothing was done, and trying again takes a new key";
+        return problem(problem, detail, json -> {
+            if (differs) {
+                json.writeNumberField("total", decline.getTotal());
+            }
+            Results.requestId(json, response);
+        });
+    }
+
+    private Outbound rejected(Rejection rejection) {
+        return switch (rejection.getReason()) {
+            case KEY_REUSED ->
+                problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", json -> {});
+            case UNKNOWN_PRODUCT ->
+                problem(
+                        Problem.UNKNOWN_PRODUCT,
+                        "the merchant has set no price for the sku " + rejection.getSubject(),
+                        json -> json.writeStringField("sku", rejection.getSubject()));
+            case TOTAL_TOO_LARGE ->
+                problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", json -> {});
+            case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", json -> {});
+            case ORDER_NOT_SETTLED -> hinted(refused(Problem.ORDER_NOT_SETTLED, true), SETTLEMENT_NANOS, null);
+            case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
+        };
+    }
+
+    private static Problem problemOf(Cause cause) {
+        return switch (cause) {
+            case EXPIRED -> Problem.EXPIRED;
+            case OVERLOADED -> Problem.OVERLOADED;
+            case UNFAIR -> Problem.UNFAIR;
+            case STALLED -> Problem.STALLED;
+            case UNAVAILABLE -> Problem.UNAVAILABLE;
+            case RETRY_BUDGET -> Problem.RETRY_BUDGET;
+        };
+    }
+
+    private Outbound refused(Problem problem, boolean write) {
+        return fixed(refusedBodies, problem, "this attempt did nothing; send the same request after Retry-After")
+                .with(Header.OUTCOME, write ? REFUSED : null);
+    }
+
+    private Outbound unknown(Problem problem, boolean write) {
+        if (!write) {
+            return refused(problem, false);
+        }
+        // A 429 promises that nothing was done.
+        Problem vague = problem.status == 429 ? Problem.OVERLOADED : problem;
+        return fixed(unknownBodies, vague, "this attempt may take effect; send it again with the same key, or close it")
+                .with(Header.OUTCOME, UNKNOWN);
+    }
+
+    private Outbound fixed(Map<Problem, byte[]> bodies, Problem problem, String detail) {
+        byte[] body = bodies.computeIfAbsent(
+                problem, unused -> problem(problem, detail, json -> {}).body());
+        return new Outbound(problem.status, PROBLEM_JSON, body);
+    }
+
+    /** Both hints round up, since a caller who comes early is refused again. */
+    private static Outbound hinted(Outbound answer, long retryAfterNanos, @Nullable String ticket) {
+        long millis = Math.max(1, Math.ceilDiv(retryAfterNanos, 1_000_000));
+        return answer.with(Header.RETRY_AFTER, Long.toString(Math.ceilDiv(millis, 1_000)))
+                .with(Header.RETRY_AFTER_MS, Long.toString(millis))
+                .with(Header.RETRY_TICKET, ticket);
+    }
+
+    private Outbound problem(Problem problem, String detail, JsonWriter.Members more) {
+        return new Outbound(problem.status, PROBLEM_JSON, writer.object(json -> {
+            json.writeStringField("type", "urn:tallowpay:problem:" + problem.code);
+            json.writeStringField("title", problem.title);
+            json.writeNumberField("status", problem.status);
+            json.writeStringField("code", problem.code);
+            json.writeStringField("detail", detail);
+            more.write(json);
+        }));
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tallowpay.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.http.Header;
+import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.gateway.http.Outbound;
+import dev.tallowpay.gateway.http.RequestHandler;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.store.api.Placement;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The path of every request: route it, read it as an attempt, submit that to the edge, and word the verdict. */
+public final class Api implements RequestHandler {
+    /** The longest that a caller can ask us to work on one attempt. */
+    public static final Duration MAX_BUDGET = Duration.ofSeconds(30);
+
+    private final Edge edge;
+    private final Clock clock;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final AttemptReader attempts;
+    private final Answers answers = new Answers();
+    private final ApiMetrics metrics;
+    private final byte[] openApi = readOpenApi();
+
+    public Api(byte[] tokenKey, int shards, Edge edge, Clock clock, PrometheusRegistry registry) {
+        this.edge = edge;
+        this.clock = clock;
+        this.attempts = new AttemptReader(tokenKey, new Placement(shards), random);
+        this.metrics = new ApiMetrics(registry);
+    }
+
+    @Override
+    public void handle(Inbound request, Consumer<Outbound> respond) {
+        Target target = Target.match(request.target().toString());
+        Exchange exchange = new Exchange(target == null ? null : target.route(), respond);
+        boolean read = request.methodIs("GET") || request.methodIs("HEAD");
+        try {
+            exchange.requestId = AttemptHeaders.requestId(request, random);
+            checkReceived(request);
+            if (target == null) {
+                throw Problem.NO_SUCH_PATH.because("/openapi.json lists the paths");
+            }
+            Route route = target.route();
+            if (!(read ? route.method.equals("GET") : request.methodIs(route.method))) {
+                BadRequest wrong = Problem.WRONG_METHOD.because(route.template + " takes " + route.method);
+                exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.method));
+            } else if (route == Route.OPENAPI) {
+                exchange.end(new Outbound(200, Answers.JSON, openApi));
+            } else {
+                Attempt attempt = attempts.read(request, target, exchange.requestId);
+                String caller = ((Request) attempt.request()).getCaller();
+                edge.submit(attempt, verdict -> exchange.end(answers.to(verdict, caller, route.write())));
+            }
+        } catch (BadRequest bad) {
+            // What may have been meant as a write is told that it was refused.
+            exchange.end(answers.to(bad, !read && exchange.route != Route.QUOTE));
+        }
+    }
+
+    private static void checkReceived(Inbound request) throws BadRequest {
+        Inbound.Defect defect = request.defect();
+        if (defect != null) {
+            throw switch (defect) {
+                case MALFORMED -> Problem.MALFORMED_REQUEST.because("the request line, a header or a chunk is garbled");
+                case HEADERS_TOO_LARGE ->
+                    Problem.HEADERS_TOO_LARGE.because("the limit is " + HttpLimits.HEADER_BYTES + " bytes");
+                case BODY_TOO_LARGE -> Problem.BODY_TOO_LARGE.because("the limit is " + HttpLimits.BODY_BYTES + " bytes");
+                case TOO_SLOW -> Problem.TOO_SLOW.because("the body did not all come in time");
+            };
+        }
+        if (request.repeated() != null) {
+            throw Problem.INVALID_HEADER.because(request.repeated() + " is given more than once");
+        }
+    }
+
+    private static byte[] readOpenApi() {
+        try (InputStream document = requireNonNull(Api.class.getResourceAsStream("openapi.json"))) {
+            return document.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** What every answer needs from its request. */
+    private final class Exchange {
+        final @Nullable Route route;
+        final Consumer<Outbound> respond;
+        final long startedAt = clock.nanos();
+
+        @Nullable
+        String requestId;
+
+        Exchange(@Nullable Route route, Consumer<Outbound> respond) {
+            this.route = route;
+            this.respond = respond;
+        }
+
+        void end(Outbound answer) {
+            metrics.answered(route, answer.status(), clock.nanos() - startedAt);
+            respond.accept(
+                    answer.with(Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(random)));
+        }
+    }
+}

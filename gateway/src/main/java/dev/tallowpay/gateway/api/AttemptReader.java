@@ -1,0 +1,106 @@
+package dev.tallowpay.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Requests;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.auth.TokenVerifier;
+import dev.tallowpay.gateway.http.Header;
+import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.store.api.Placement;
+import io.netty.util.AsciiString;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** Turns a routed request into an attempt: who is asking, whether they may, for what, and by when. */
+final class AttemptReader {
+    private static final String BEARER = "Bearer ";
+
+    private final TokenVerifier tokens;
+    private final Hashes hashes;
+    private final Placement placement;
+    private final RandomGenerator random;
+
+    AttemptReader(byte[] tokenKey, Placement placement, RandomGenerator random) {
+        this.tokens = new TokenVerifier(tokenKey);
+        this.hashes = new Hashes(tokenKey);
+        this.placement = placement;
+        this.random = random;
+    }
+
+    Attempt read(Inbound inbound, Target target, String requestId) throws BadRequest {
+        Route route = target.route();
+        String subject = authenticate(inbound);
+        Party party = requireNonNull(Party.of(subject));
+        if (!Requests.permitted(party, route.operation)) {
+            throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
+                    + "'s, which may not " + route.method + " " + route.template);
+        }
+        String key = route.keyed ? AttemptHeaders.key(inbound) : null;
+        Request.Builder request = Operations.read(target, inbound.body());
+        long caller = hashes.of(subject);
+        long intention;
+        if (key != null) {
+            request.setFingerprint(Requests.fingerprint(request)).setKey(key);
+            intention = Hashes.extend(caller, key);
+        } else {
+            intention = Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body());
+        }
+        Request built = request.setCaller(subject).setRequestId(requestId).build();
+        String merchant = merchantOf(built);
+        return new Attempt(
+                Requests.flow(route.operation),
+                placement.shardOf(subject),
+                built,
+                AttemptHeaders.trace(inbound, random),
+                intention,
+                route.keyed,
+                caller,
+                merchant.isEmpty() ? caller : hashes.of(Party.MERCHANT.subject(merchant)),
+                linesOf(built),
+                inbound.arrivedAt(),
+                new Deadline(inbound.arrivedAt() + AttemptHeaders.budgetNanos(inbound)),
+                AttemptHeaders.attemptNumber(inbound),
+                AttemptHeaders.patienceNanos(inbound),
+                AttemptHeaders.ticket(inbound));
+    }
+
+    private String authenticate(Inbound inbound) throws BadRequest {
+        CharSequence header = inbound.header(Header.AUTHORIZATION);
+        if (header == null || !AsciiString.regionMatches(header, true, 0, BEARER, 0, BEARER.length())) {
+            throw Problem.MISSING_TOKEN.because("send the header Authorization: Bearer TOKEN");
+        }
+        AsciiString token = AsciiString.of(header)
+                .subSequence(BEARER.length(), header.length(), false)
+                .trim();
+        int start = token.arrayOffset();
+        return switch (tokens.check(token.array(), start, start + token.length(), System.currentTimeMillis())) {
+            case TokenVerifier.Valid valid -> valid.subject();
+            case TokenVerifier.Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
+            case TokenVerifier.Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
+        };
+    }
+
+    private static String merchantOf(Request request) {
+        return switch (request.getOperationCase()) {
+            case CHECKOUT -> request.getCheckout().getBasket().getMerchant();
+            case QUOTE -> request.getQuote().getMerchant();
+            case ADD_TO_CART -> request.getAddToCart().getMerchant();
+            case REMOVE_FROM_CART -> request.getRemoveFromCart().getMerchant();
+            default -> "";
+        };
+    }
+
+    private static int linesOf(Request request) {
+        return switch (request.getOperationCase()) {
+            case CHECKOUT -> request.getCheckout().getBasket().getItemsCount();
+            case QUOTE -> request.getQuote().getItemsCount();
+            case LIST_ORDERS -> request.getListOrders().getLimit();
+            case LIST_EVENTS -> request.getListEvents().getLimit();
+            default -> 1;
+        };
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.Basket;
+import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Checkout;
+import dev.tallowpay.domain.Item;
+import dev.tallowpay.domain.Limits;
+import dev.tallowpay.domain.Nothing;
+import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.Refund;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Requests;
+import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.TopUp;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads what a request asks for from its path, query and body. */
+final class Operations {
+    private static final String BODY = "the body";
+    private static final List<String> QUOTE = List.of("merchant", "items");
+    private static final List<String> CHECKOUT = List.of("merchant", "items", "expected_total");
+    private static final List<String> ITEM = List.of("sku", "quantity");
+    private static final List<String> CART_LINE = List.of("merchant", "sku", "quantity");
+    private static final List<String> PRICE = List.of("price");
+    private static final List<String> REFUND = List.of("order_id", "amount");
+    private static final List<String> TOP_UP = List.of("shopper", "amount");
+    private static final Nothing NOTHING = Nothing.getDefaultInstance();
+
+    private Operations() {}
+
+    /** The result has an operation whose values are all within the limits. */
+    static Request.Builder read(Target target, byte[] body) throws BadRequest {
+        Request.Builder request = operation(Request.newBuilder(), target, body);
+        String fault = Requests.fault(request);
+        if (fault != null) {
+            throw Problem.INVALID_FIELD.because(fault);
+        }
+        return request;
+    }
+
+    private static Request.Builder operation(Request.Builder request, Target target, byte[] body) throws BadRequest {
+        return switch (target.route()) {
+            case CHECKOUT -> request.setCheckout(JsonReader.parse(body, json -> checkout(json, CHECKOUT)));
+            case QUOTE ->
+                request.setQuote(
+                        JsonReader.parse(body, json -> checkout(json, QUOTE)).getBasket());
+            case ADD_TO_CART -> request.setAddToCart(JsonReader.parse(body, Operations::cartLine));
+            case READ_CART -> request.setReadCart(NOTHING);
+            case REMOVE_FROM_CART ->
+                request.setRemoveFromCart(
+                        CartLine.newBuilder().setMerchant(target.segment(0)).setSku(target.segment(1)));
+            case SET_PRICE ->
+                request.setSetPrice(JsonReader.parse(body, Operations::price).setSku(target.segment(0)));
+            case REFUND -> request.setRefund(JsonReader.parse(body, Operations::refund));
+            case TOP_UP -> request.setTopUp(JsonReader.parse(body, Operations::topUp));
+            case READ_ACCOUNT -> request.setReadAccount(NOTHING);
+            case LIST_ORDERS -> request.setListOrders(page(target));
+            case LIST_EVENTS -> request.setListEvents(page(target));
+            case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
+            case CLOSE_KEY -> request.setCloseKey(NOTHING).setKey(keyIn(target));
+            case OPENAPI -> throw new IllegalArgumentException("no tier serves " + target.route());
+        };
+    }
+
+    private static Checkout checkout(JsonReader json, List<String> members) throws IOException, BadRequest {
+        Checkout.Builder checkout = Checkout.newBuilder();
+        Basket.Builder basket = Basket.newBuilder();
+        json.object(BODY, members, name -> {
+            switch (name) {
+                case "merchant" -> basket.setMerchant(json.string(name));
+                case "items" -> json.array(name, () -> basket.addItems(item(json)));
+                default -> checkout.setExpectedTotal(json.integer(name));
+            }
+        });
+        return checkout.setBasket(basket).build();
+    }
+
+    private static Item item(JsonReader json) throws IOException, BadRequest {
+        Item.Builder item = Item.newBuilder();
+        json.object("an item", ITEM, name -> {
+            switch (name) {
+                case "sku" -> item.setSku(json.string(name));
+                default -> item.setQuantity(json.integer(name));
+            }
+        });
+        return item.build();
+    }
+
+    private static CartLine.Builder cartLine(JsonReader json) throws IOException, BadRequest {
+        CartLine.Builder line = CartLine.newBuilder();
+        json.object(BODY, CART_LINE, name -> {
+            switch (name) {
+                case "merchant" -> line.setMerchant(json.string(name));
+                case "sku" -> line.setSku(json.string(name));
+                default -> line.setQuantity(json.integer(name));
+            }
+        });
+        return line;
+    }
+
+    private static SetPrice.Builder price(JsonReader json) throws IOException, BadRequest {
+        SetPrice.Builder price = SetPrice.newBuilder();
+        json.object(BODY, PRICE, name -> price.setPrice(json.integer(name)));
+        return price;
+    }
+
+    private static Refund.Builder refund(JsonReader json) throws IOException, BadRequest {
+        Refund.Builder refund = Refund.newBuilder();
+        json.object(BODY, REFUND, name -> {
+            switch (name) {
+                case "order_id" -> refund.setOrderId(json.string(name));
+                default -> refund.setAmount(json.integer(name));
+            }
+        });
+        return refund;
+    }
+
+    private static TopUp.Builder topUp(JsonReader json) throws IOException, BadRequest {
+        TopUp.Builder topUp = TopUp.newBuilder();
+        json.object(BODY, TOP_UP, name -> {
+            switch (name) {
+                case "shopper" -> topUp.setShopper(json.string(name));
+                default -> topUp.setAmount(json.integer(name));
+            }
+        });
+        return topUp;
+    }
+
+    private static Page.Builder page(Target target) throws BadRequest {
+        String after = target.parameter("after");
+        String limit = target.parameter("limit");
+        long position = after == null ? 0 : Texts.wholeNumber(after);
+        if (position < 0) {
+            throw Problem.INVALID_FIELD.because("after must be the cursor that an earlier page gave as next");
+        }
+        long size = limit == null ? Limits.DEFAULT_PAGE : Texts.wholeNumber(limit);
+        return Page.newBuilder().setAfter(position).setLimit((int) Math.min(size, Integer.MAX_VALUE));
+    }
+
+    private static String keyIn(Target target) throws BadRequest {
+        String key = target.segment(0);
+        if (!Texts.printable(key, Limits.MAX_KEY_BYTES)) {
+            throw Problem.INVALID_FIELD.because("a key is " + Texts.printableRule(Limits.MAX_KEY_BYTES));
+        }
+        return key;
+    }
+}

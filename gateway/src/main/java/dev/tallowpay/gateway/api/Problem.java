@@ -1,0 +1,51 @@
+package dev.tallowpay.gateway.api;
+
+import java.util.Locale;
+
+/** Every kind of error that the API answers with. */
+enum Problem {
+    MALFORMED_REQUEST(400, "The request is not valid HTTP"),
+    MALFORMED_JSON(400, "The body is not valid JSON"),
+    INVALID_FIELD(400, "A value is missing or not allowed"),
+    INVALID_HEADER(400, "A header is not valid"),
+    MISSING_KEY(400, "A write needs an Idempotency-Key"),
+    TOTAL_TOO_LARGE(400, "The total is too large"),
+    MISSING_TOKEN(401, "A bearer token is needed"),
+    INVALID_TOKEN(401, "The token is not valid"),
+    EXPIRED_TOKEN(401, "The token has expired"),
+    INSUFFICIENT_FUNDS(402, "The balance is too low"),
+    FORBIDDEN(403, "This kind of caller may not do that"),
+    NO_SUCH_PATH(404, "There is no such path"),
+    UNKNOWN_PRODUCT(404, "There is no such product"),
+    UNKNOWN_ORDER(404, "There is no such order"),
+    WRONG_METHOD(405, "The path does not take this method"),
+    TOO_SLOW(408, "The request took too long to arrive"),
+    TOTAL_DIFFERS(409, "The total differs from the expected total"),
+    REFUND_EXCEEDS_PAYMENT(409, "Refunds would exceed what was paid"),
+    CART_FULL(409, "The cart is full"),
+    ISSUE_LIMIT_REACHED(409, "No more money can be issued"),
+    KEY_CLOSED(410, "The key is closed"),
+    BODY_TOO_LARGE(413, "The body is too large"),
+    KEY_REUSED(422, "The key was used for another request"),
+    UNFAIR(429, "The caller or merchant has more than its share"),
+    RETRY_BUDGET(429, "The retry budget is spent"),
+    HEADERS_TOO_LARGE(431, "The headers are too large"),
+    OVERLOADED(503, "The service is overloaded"),
+    STALLED(503, "A service that this request needs has stalled"),
+    UNAVAILABLE(503, "A service that this request needs is unavailable"),
+    ORDER_NOT_SETTLED(503, "The order has not reached the merchant's account"),
+    EXPIRED(504, "The deadline passed");
+
+    final int status;
+    final String title;
+    final String code = name().toLowerCase(Locale.ROOT);
+
+    Problem(int status, String title) {
+        this.status = status;
+        this.title = title;
+    }
+
+    BadRequest because(String detail) {
+        return new BadRequest(this, detail);
+    }
+}

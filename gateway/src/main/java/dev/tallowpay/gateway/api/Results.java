@@ -1,0 +1,150 @@
+package dev.tallowpay.gateway.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tallowpay.domain.Cart;
+import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Event;
+import dev.tallowpay.domain.Events;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Quote;
+import dev.tallowpay.domain.QuoteLine;
+import dev.tallowpay.domain.Response;
+import java.io.IOException;
+import java.time.Instant;
+
+/**
+ * The JSON of successful answers. A write's body depends on nothing but the stored result, which is what makes a
+ * replay the same byte for byte: changing a write's members changes the replays of old keys too.
+ */
+final class Results {
+    private Results() {}
+
+    static int status(Response response) {
+        return switch (response.getResultCase()) {
+            case RECEIPT, REFUNDED, TOPPED_UP -> 201;
+            default -> 200;
+        };
+    }
+
+    static void write(JsonGenerator json, Response response, String caller) throws IOException {
+        switch (response.getResultCase()) {
+            case PRICE_SET -> {
+                json.writeStringField("sku", response.getPriceSet().getSku());
+                json.writeNumberField("price", response.getPriceSet().getPrice());
+            }
+            case ADDED_TO_CART -> cartLine(json, response.getAddedToCart(), "added");
+            case CART -> cart(json, response.getCart());
+            case RECEIPT -> {
+                json.writeStringField("order_id", response.getReceipt().getOrderId());
+                json.writeNumberField("total", response.getReceipt().getTotal());
+            }
+            case REFUNDED -> {
+                json.writeStringField("order_id", response.getRefunded().getOrderId());
+                json.writeNumberField("amount", response.getRefunded().getAmount());
+            }
+            case TOPPED_UP -> {
+                json.writeStringField("shopper", response.getToppedUp().getShopper());
+                json.writeNumberField("amount", response.getToppedUp().getAmount());
+            }
+            case QUOTE -> quote(json, response.getQuote());
+            case ACCOUNT -> json.writeNumberField("balance", response.getAccount().getBalance());
+            case ORDERS -> page(json, "orders", response.getOrders(), event -> order(json, event, caller));
+            case EVENTS -> page(json, "events", response.getEvents(), event -> event(json, event));
+            case KEY_STATE -> keyState(json, response);
+            case DECLINE, REJECTION, RESULT_NOT_SET ->
+                throw new IllegalArgumentException(response.getResultCase() + " is no success");
+        }
+        requestId(json, response);
+    }
+
+    static void requestId(JsonGenerator json, Response response) throws IOException {
+        if (!response.getRequestId().isEmpty()) {
+            json.writeStringField("request_id", response.getRequestId());
+        }
+    }
+
+    private static void keyState(JsonGenerator json, Response response) throws IOException {
+        json.writeStringField(
+                "state",
+                switch (response.getKeyState()) {
+                    case KEY_STATE_APPLIED -> "applied";
+                    case KEY_STATE_NOT_APPLIED -> "not_applied";
+                    case KEY_STATE_OPEN, UNRECOGNIZED -> "open";
+                });
+        if (response.getRequestId().isEmpty()) {
+            json.writeNullField("request_id");
+        }
+    }
+
+    private static void cart(JsonGenerator json, Cart cart) throws IOException {
+        json.writeArrayFieldStart("items");
+        for (CartLine line : cart.getLinesList()) {
+            json.writeStartObject();
+            cartLine(json, line, "quantity");
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void cartLine(JsonGenerator json, CartLine line, String quantityName) throws IOException {
+        json.writeStringField("merchant", line.getMerchant());
+        json.writeStringField("sku", line.getSku());
+        json.writeNumberField(quantityName, line.getQuantity());
+    }
+
+    private static void quote(JsonGenerator json, Quote quote) throws IOException {
+        json.writeNumberField("total", quote.getTotal());
+        json.writeArrayFieldStart("items");
+        for (QuoteLine line : quote.getLinesList()) {
+            json.writeStartObject();
+            json.writeStringField("sku", line.getSku());
+            json.writeNumberField("quantity", line.getQuantity());
+            json.writeNumberField("price", line.getPrice());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private interface Entry {
+        void write(Event event) throws IOException;
+    }
+
+    private static void page(JsonGenerator json, String name, Events page, Entry entry) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (Event event : page.getEventsList()) {
+            json.writeStartObject();
+            entry.write(event);
+            json.writeStringField(
+                    "time", Instant.ofEpochMilli(event.getTimeUnixMs()).toString());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeStringField("next", Long.toString(page.getNext()));
+        json.writeBooleanField("more", page.getMore());
+    }
+
+    private static void order(JsonGenerator json, Event event, String caller) throws IOException {
+        boolean bought = Party.of(caller) == Party.SHOPPER;
+        json.writeStringField("order_id", event.getOrderId());
+        json.writeStringField("shopper", Party.SHOPPER.id(bought ? caller : event.getCounterparty()));
+        json.writeStringField("merchant", Party.MERCHANT.id(bought ? event.getCounterparty() : caller));
+        json.writeNumberField("total", Math.abs(event.getChange()));
+    }
+
+    private static void event(JsonGenerator json, Event event) throws IOException {
+        json.writeNumberField("sequence", event.getSequence());
+        json.writeStringField(
+                "type",
+                switch (event.getKind()) {
+                    case ORDER -> "order";
+                    case REFUND -> "refund";
+                    case TOP_UP -> "top_up";
+                    case KIND_UNSPECIFIED, UNRECOGNIZED -> "other";
+                });
+        json.writeNumberField("change", event.getChange());
+        json.writeStringField("counterparty", event.getCounterparty());
+        if (!event.getOrderId().isEmpty()) {
+            json.writeStringField("order_id", event.getOrderId());
+        }
+    }
+}

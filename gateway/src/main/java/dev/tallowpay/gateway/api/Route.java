@@ -1,0 +1,44 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.Request.OperationCase;
+import dev.tallowpay.domain.Requests;
+import java.util.Locale;
+
+/** The operations of the API, and where each is found. */
+enum Route {
+    CHECKOUT("POST", "/v1/checkouts", OperationCase.CHECKOUT),
+    QUOTE("POST", "/v1/quotes", OperationCase.QUOTE),
+    ADD_TO_CART("POST", "/v1/cart/items", OperationCase.ADD_TO_CART),
+    READ_CART("GET", "/v1/cart", OperationCase.READ_CART),
+    REMOVE_FROM_CART("DELETE", "/v1/cart/items/{merchant}/{sku}", OperationCase.REMOVE_FROM_CART),
+    SET_PRICE("PUT", "/v1/products/{sku}", OperationCase.SET_PRICE),
+    REFUND("POST", "/v1/refunds", OperationCase.REFUND),
+    TOP_UP("POST", "/v1/top-ups", OperationCase.TOP_UP),
+    READ_ACCOUNT("GET", "/v1/account", OperationCase.READ_ACCOUNT),
+    LIST_ORDERS("GET", "/v1/orders", OperationCase.LIST_ORDERS),
+    LIST_EVENTS("GET", "/v1/events", OperationCase.LIST_EVENTS),
+    LOOK_UP_KEY("GET", "/v1/keys/{key}", OperationCase.LOOK_UP_KEY),
+    CLOSE_KEY("POST", "/v1/keys/{key}/close", OperationCase.CLOSE_KEY),
+    /** Answered by the gateway itself. */
+    OPENAPI("GET", "/openapi.json", OperationCase.OPERATION_NOT_SET);
+
+    static final Route[] ALL = values();
+
+    final String method;
+    final String template;
+    final OperationCase operation;
+    final boolean keyed;
+    final String label = name().toLowerCase(Locale.ROOT);
+
+    Route(String method, String template, OperationCase operation) {
+        this.method = method;
+        this.template = template;
+        this.operation = operation;
+        this.keyed = Requests.keyed(operation);
+    }
+
+    /** Whether answers carry an {@code Outcome}. */
+    boolean write() {
+        return keyed || this == CLOSE_KEY;
+    }
+}

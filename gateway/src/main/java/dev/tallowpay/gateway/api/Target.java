@@ -1,0 +1,94 @@
+package dev.tallowpay.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's path and query, matched to a route. No two routes share a path.
+ *
+ * @param segments what stood in place of the template's braces, not yet decoded
+ */
+record Target(Route route, List<String> segments, String query) {
+    /** Null if no route has this path. */
+    static @Nullable Target match(String target) {
+        int mark = target.indexOf('?');
+        String path = withoutOrigin(mark < 0 ? target : target.substring(0, mark));
+        for (Route route : Route.ALL) {
+            List<String> segments = route.template.equals(path) && path.indexOf('{') < 0
+                    ? List.of()
+                    : segmentsOf(path, route.template);
+            if (segments != null) {
+                return new Target(route, segments, mark < 0 ? "" : target.substring(mark + 1));
+            }
+        }
+        return null;
+    }
+
+    /** A server must accept the absolute form that clients send to proxies. */
+    private static String withoutOrigin(String path) {
+        int scheme = path.startsWith("/") ? -1 : path.indexOf("://");
+        int slash = scheme < 0 ? -1 : path.indexOf('/', scheme + 3);
+        return slash < 0 ? path : path.substring(slash);
+    }
+
+    private static @Nullable List<String> segmentsOf(String path, String template) {
+        int fixed = template.indexOf('{');
+        if (fixed < 0 || !path.regionMatches(0, template, 0, fixed)) {
+            return null;
+        }
+        String[] actual = path.substring(fixed).split("/", -1);
+        String[] wanted = template.substring(fixed).split("/", -1);
+        if (actual.length != wanted.length) {
+            return null;
+        }
+        List<String> segments = new ArrayList<>(wanted.length);
+        for (int i = 0; i < wanted.length; i++) {
+            if (wanted[i].startsWith("{")) {
+                segments.add(actual[i]);
+            } else if (!wanted[i].equals(actual[i])) {
+                return null;
+            }
+        }
+        return segments;
+    }
+
+    String segment(int index) throws BadRequest {
+        return decode(segments.get(index));
+    }
+
+    /** Null if the parameter is absent or empty. */
+    @Nullable
+    String parameter(String name) throws BadRequest {
+        String value = null;
+        for (String pair : query.split("&", -1)) {
+            if (pair.startsWith(name + "=")) {
+                if (value != null) {
+                    throw Problem.INVALID_FIELD.because(name + " is given more than once");
+                }
+                value = decode(pair.substring(name.length() + 1));
+            }
+        }
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    /** Library decoders replace bad UTF-8, which would make different names one. */
+    private static String decode(String text) throws BadRequest {
+        ByteBuffer bytes = ByteBuffer.allocate(text.length());
+        try {
+            for (int at = 0; at < text.length(); ) {
+                boolean escape = text.charAt(at) == '%';
+                bytes.put((byte) (escape ? HexFormat.fromHexDigits(text, at + 1, at + 3) : text.charAt(at)));
+                at += escape ? 3 : 1;
+            }
+            return UTF_8.newDecoder().decode(bytes.flip()).toString();
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | CharacterCodingException e) {
+            throw Problem.INVALID_FIELD.because("the path and query must be percent-encoded UTF-8");
+        }
+    }
+}

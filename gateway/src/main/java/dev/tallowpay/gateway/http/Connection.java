@@ -1,0 +1,200 @@
+package dev.tallowpay.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What both protocols share, at the socket's end of the pipeline: how old the input is, what the caller makes us
+ * hold, and for how long. Times are counted in the server's sweeps, so that our own pause is never the caller's fault.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+    /** Input that has waited this long may have filled the receive window. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Connections all;
+    private final Channel channel;
+    private final InputAge age;
+    private @Nullable Session session;
+
+    private boolean reading;
+    private boolean lastBufferFull;
+    private long readAt;
+
+    private int inProgress;
+    private long activeIn;
+    private long heldBytes;
+    private int unwritten;
+    private long wroteIn;
+    boolean flushQueued;
+
+    Connection(Connections all, Channel channel) {
+        this.all = all;
+        this.channel = channel;
+        this.age = new InputAge(all.horizon().nanos(), now());
+        this.activeIn = all.sweep();
+    }
+
+    void speak(Session protocol) {
+        session = protocol;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (!reading) {
+            reading = true;
+            readAt = now();
+            all.horizon().socketRead();
+            age.beginRead(all.horizon().nanos());
+        }
+        lastBufferFull = !input.isWritable();
+        if (session != null) {
+            session.onInput(input.readableBytes());
+        }
+        context.fireChannelRead(input);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (reading && lastBufferFull) {
+            age.leaveUnread(now());
+        }
+        reading = false;
+        context.fireChannelReadComplete();
+        all.enforceHeldLimit();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        all.remove(this);
+        context.fireChannelInactive();
+    }
+
+    InputAge age() {
+        return age;
+    }
+
+    /** Whether the input being read has waited through a pause that the session has not yet dealt with. */
+    boolean inputWaited() {
+        return !age.pinned() && readAt - age.arrivedAt() > PAUSE_NANOS;
+    }
+
+    /** Pushes back on a caller who sends faster than it is served, or does not read. */
+    void setReading(boolean on) {
+        if (on != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(on);
+            if (on) {
+                age.leaveUnread(now());
+            }
+        }
+    }
+
+    void requestBegan() {
+        inProgress++;
+    }
+
+    void requestEnded() {
+        inProgress--;
+        if (activeIn != all.sweep()) {
+            activeIn = all.sweep();
+            all.touch(this);
+        }
+    }
+
+    void handle(Inbound request, Consumer<Outbound> respond) {
+        all.handler().handle(request, answer -> respond.accept(answer.with(Header.DATE, all.date())));
+    }
+
+    /** Charges the caller for memory, or with a negative number gives it back. */
+    void hold(long bytes) {
+        heldBytes += bytes;
+        all.hold(bytes);
+    }
+
+    /** The promise for an answer's last write, which leaves at the end of this turn. */
+    ChannelPromise promiseFor(Outbound answer) {
+        int bytes = answer.body().length;
+        hold(bytes);
+        if (unwritten++ == 0) {
+            wroteIn = all.sweep();
+        }
+        flushSoon();
+        return channel.newPromise().addListener(written -> {
+            hold(-bytes);
+            unwritten--;
+            wroteIn = all.sweep();
+        });
+    }
+
+    void flushSoon() {
+        all.flushAtEndOfTurn(this);
+    }
+
+    void flush() {
+        channel.flush();
+    }
+
+    void sweep(long slowIfFrom, long idleIfFrom) {
+        if (unwritten > 0 && wroteIn <= slowIfFrom) {
+            all.drop(this, Connections.Drop.SLOW_READER);
+        } else if (session == null) {
+            if (activeIn <= slowIfFrom) {
+                all.drop(this, Connections.Drop.IDLE);
+            }
+        } else if (idle() && activeIn < idleIfFrom) {
+            all.drop(this, Connections.Drop.IDLE);
+        } else if (idle() && activeIn == idleIfFrom) {
+            session.announceClose();
+        } else {
+            session.abandonRequestsFrom(slowIfFrom);
+        }
+    }
+
+    void announceClose() {
+        if (session != null) {
+            session.announceClose();
+        }
+    }
+
+    void closeWhenAnswered() {
+        if (session == null) {
+            abort();
+        } else {
+            session.closeWhenAnswered();
+        }
+    }
+
+    /** Closes the socket without waiting for any handler's goodbye. */
+    void abort() {
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        if (context != null) {
+            context.close();
+        }
+    }
+
+    boolean idle() {
+        return inProgress == 0 && unwritten == 0;
+    }
+
+    int inProgress() {
+        return inProgress;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    Connections all() {
+        return all;
+    }
+
+    long now() {
+        return all.loop().nanos();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tallowpay.gateway.http;
+
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/** The headers that the API reads or writes. */
+public enum Header {
+    AUTHORIZATION("Authorization"),
+    IDEMPOTENCY_KEY("Idempotency-Key"),
+    REQUEST_ID("X-Request-Id"),
+    DEADLINE_MS("Deadline-Ms"),
+    TRACEPARENT("traceparent"),
+    ATTEMPT("Attempt"),
+    PATIENCE_MS("Patience-Ms"),
+    RETRY_TICKET("Retry-Ticket"),
+    // Only in answers from here on.
+    CONTENT_TYPE("Content-Type"),
+    OUTCOME("Outcome"),
+    REPLAYED("Idempotent-Replayed"),
+    RETRY_AFTER("Retry-After"),
+    RETRY_AFTER_MS("Retry-After-Ms"),
+    ALLOW("Allow"),
+    WWW_AUTHENTICATE("WWW-Authenticate"),
+    DATE("Date");
+
+    static final Header[] ALL = values();
+    static final int IN_REQUESTS = CONTENT_TYPE.ordinal();
+
+    // AsciiString caches its hash, and is otherwise never changed.
+    @SuppressWarnings("ImmutableEnumChecker")
+    final AsciiString spelling;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final AsciiString lowerCase;
+
+    Header(String spelling) {
+        this.spelling = AsciiString.cached(spelling);
+        this.lowerCase = this.spelling.toLowerCase();
+    }
+
+    static @Nullable Header inRequests(CharSequence name) {
+        for (int i = 0; i < IN_REQUESTS; i++) {
+            if (ALL[i].lowerCase.contentEqualsIgnoreCase(name)) {
+                return ALL[i];
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public String toString() {
+        return spelling.toString();
+    }
+}

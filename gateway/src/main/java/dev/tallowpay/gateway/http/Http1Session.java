@@ -1,0 +1,257 @@
+package dev.tallowpay.gateway.http;
+
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.gateway.http.Inbound.Defect;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/1.1. Pipelined requests run one at a time, so each sees the effect of those before it. */
+final class Http1Session extends SimpleChannelInboundHandler<HttpObject> implements Session {
+    /** Half of Linux's initial receive window: less waiting input than this cannot have closed it. */
+    private static final int MAY_FILL_WINDOW_BYTES = 32 * 1024;
+
+    /** HTTP/1.1 has no way to ask where the old input ends, so it is given this long to come. */
+    private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Closing with unread input resets the connection, which could destroy our last answer. */
+    private static final Duration LINGER = Duration.ofSeconds(1);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private record Received(HttpRequest head, Inbound request) {}
+
+    private final Connection connection;
+    private final HttpServerCodec codec = new HttpServerCodec(new HttpDecoderConfig()
+            .setMaxInitialLineLength(HttpLimits.HEADER_BYTES)
+            .setMaxHeaderSize(HttpLimits.HEADER_BYTES));
+    private final ArrayDeque<Received> waiting = new ArrayDeque<>();
+    private @Nullable ChannelHandlerContext context;
+
+    private @Nullable Received receiving;
+    private long receivingSince = NEVER;
+    private boolean owesContinue;
+    private boolean handling;
+    private boolean advancing;
+    private boolean closeAnnounced;
+    private boolean closeWhenAnswered;
+    private boolean sawLastRequest;
+    private boolean sentLastAnswer;
+    private int waitedBytes;
+    private long pinnedAt;
+
+    Http1Session(Connection connection) {
+        this.connection = connection;
+    }
+
+    HttpServerCodec codec() {
+        return codec;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+        context = added;
+    }
+
+    @Override
+    public void onInput(int bytes) {
+        receivingSince = Math.min(receivingSince, connection.all().sweep());
+        InputAge age = connection.age();
+        if (age.pinned() && connection.now() - pinnedAt > BACKLOG_NANOS) {
+            age.unpin(pinnedAt);
+        }
+        waitedBytes = connection.inputWaited() ? waitedBytes + bytes : 0;
+        if (waitedBytes >= MAY_FILL_WINDOW_BYTES) {
+            age.pin();
+            pinnedAt = connection.now();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext unused, HttpObject part) {
+        if (sawLastRequest) {
+            return;
+        }
+        if (part instanceof HttpRequest head) {
+            begin(head);
+        }
+        Received current = receiving;
+        if (current == null) {
+            return;
+        }
+        Inbound request = current.request();
+        if (part.decoderResult().isFailure()) {
+            boolean tooLong = part.decoderResult().cause() instanceof TooLongFrameException;
+            request.spoil(tooLong ? Defect.HEADERS_TOO_LARGE : Defect.MALFORMED);
+        } else if (part instanceof HttpContent content) {
+            int before = request.heldBytes();
+            request.addContent(content.content());
+            connection.hold(request.heldBytes() - before);
+        } else if (HttpUtil.getContentLength(current.head(), 0L) > HttpLimits.BODY_BYTES) {
+            request.spoil(Defect.BODY_TOO_LARGE);
+        }
+        if (part instanceof LastHttpContent || request.defect() != null) {
+            complete(current);
+        } else if (owesContinue) {
+            advance();
+        }
+    }
+
+    private void begin(HttpRequest head) {
+        Inbound request =
+                new Inbound(head.method().asciiName(), head.uri(), connection.age().arrivedAt());
+        head.headers()
+                .iteratorCharSequence()
+                .forEachRemaining(header -> request.addHeader(header.getKey(), header.getValue()));
+        receiving = new Received(head, request);
+        receivingSince = Math.min(receivingSince, connection.all().sweep());
+        owesContinue = HttpUtil.is100ContinueExpected(head);
+        connection.requestBegan();
+        connection.hold(request.heldBytes());
+    }
+
+    private void complete(Received received) {
+        receiving = null;
+        receivingSince = NEVER;
+        owesContinue = false;
+        // After a defect there is no telling where the next request begins.
+        sawLastRequest = received.request().defect() != null || !HttpUtil.isKeepAlive(received.head());
+        boolean alone = !handling && waiting.isEmpty() && !sawLastRequest && !closeAnnounced;
+        Http2Session upgraded = alone ? Http2Upgrade.accept(context(), codec, received.head(), connection) : null;
+        if (upgraded != null) {
+            release(received);
+            upgraded.serveUpgradeRequest(received.request());
+            return;
+        }
+        waiting.add(received);
+        advance();
+    }
+
+    /** Starts waiting requests for as long as each is answered at once and the caller reads the answers. */
+    private void advance() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        while (!handling && !waiting.isEmpty() && context().channel().isWritable()) {
+            Received next = waiting.remove();
+            handling = true;
+            connection.handle(next.request(), answer -> respond(next, answer));
+        }
+        advancing = false;
+        if (owesContinue && !handling && waiting.isEmpty()) {
+            owesContinue = false;
+            context().writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        connection.setReading(waiting.size() < HttpLimits.PIPELINE);
+    }
+
+    private void respond(Received received, Outbound answer) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(answer.body()));
+        for (Header header : Header.ALL) {
+            CharSequence value = answer.header(header);
+            if (value != null) {
+                response.headers().add(header.spelling, value);
+            }
+        }
+        response.headers().addInt("Content-Length", answer.body().length);
+        ChannelPromise written = connection.promiseFor(answer);
+        if (waiting.isEmpty() && receiving == null && (sawLastRequest || closeAnnounced)) {
+            sawLastRequest = true;
+            sentLastAnswer = true;
+            response.headers().add("Connection", HttpHeaderValues.CLOSE);
+            written.addListener(done -> linger());
+        } else if (!received.head().protocolVersion().isKeepAliveDefault()) {
+            response.headers().add("Connection", HttpHeaderValues.KEEP_ALIVE);
+        }
+        context().write(response, written);
+        release(received);
+        handling = false;
+        advance();
+    }
+
+    private void linger() {
+        if (closeWhenAnswered || !context().channel().isActive()) {
+            context().close();
+        } else {
+            ((DuplexChannel) context().channel()).shutdownOutput();
+            connection.all().loop().after(LINGER, connection::abort);
+        }
+    }
+
+    private void release(Received received) {
+        connection.hold(-received.request().heldBytes());
+        connection.requestEnded();
+    }
+
+    @Override
+    public void abandonRequestsFrom(long sweep) {
+        if (!waiting.isEmpty() || handling) {
+            // We are the ones who keep the caller waiting.
+            receivingSince = receiving == null ? NEVER : connection.all().sweep();
+        } else if (receivingSince <= sweep && !sentLastAnswer) {
+            Received slow = receiving;
+            if (slow == null) {
+                connection.all().drop(connection, Connections.Drop.IDLE);
+            } else {
+                slow.request().spoil(Defect.TOO_SLOW);
+                complete(slow);
+            }
+        }
+    }
+
+    @Override
+    public void announceClose() {
+        closeAnnounced = true;
+    }
+
+    @Override
+    public void closeWhenAnswered() {
+        closeAnnounced = true;
+        closeWhenAnswered = true;
+        if (connection.inProgress() == 0) {
+            context().writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> context().close());
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext unused) {
+        advance();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext unused) {
+        sawLastRequest = true;
+        waiting.forEach(this::release);
+        waiting.clear();
+        if (receiving != null) {
+            release(receiving);
+            receiving = null;
+        }
+    }
+
+    private ChannelHandlerContext context() {
+        return requireNonNull(context);
+    }
+}

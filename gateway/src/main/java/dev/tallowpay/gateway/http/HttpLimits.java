@@ -1,0 +1,33 @@
+package dev.tallowpay.gateway.http;
+
+import java.time.Duration;
+
+/**
+ * What one gateway lets its callers hold.
+ *
+ * @param connections open connections; at the limit, a new one replaces the one idle for longest
+ * @param streams requests in progress on one HTTP/2 connection
+ * @param heldBytes unfinished requests and unread answers, over all connections; past the limit, the
+ *     connection that holds most is dropped
+ * @param idle how long a connection may stay open with nothing in progress
+ * @param slow how long a caller may take to send one request, or leave answers unread
+ */
+public record HttpLimits(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
+    public static final int BODY_BYTES = 32 * 1024;
+    public static final int HEADER_BYTES = 8 * 1024;
+
+    /** Requests waiting their turn on one HTTP/1.1 connection. Later ones wait in the socket. */
+    static final int PIPELINE = 64;
+
+    static final int MAX_CONNECTIONS = 16_384;
+
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** Sized so that callers cannot fill the heap. */
+    public static final HttpLimits DEFAULT = new HttpLimits(
+            (int) Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)),
+            4_096,
+            Math.min(64 << 20, HEAP_BYTES / 6),
+            Duration.ofSeconds(120),
+            Duration.ofSeconds(10));
+}

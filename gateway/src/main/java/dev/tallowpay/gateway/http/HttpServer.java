@@ -1,0 +1,96 @@
+package dev.tallowpay.gateway.http;
+
+import dev.tallowpay.rpc.Loop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/1.1 and HTTP/2 on one port, on the node's loop. It knows nothing of the API. */
+public final class HttpServer {
+    private static final int BACKLOG = 8_192;
+
+    /** For requests that were already on their way when we announced the close. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Connections connections;
+    private final @Nullable SslContext tls;
+    private @Nullable Channel listener;
+
+    public HttpServer(
+            Loop loop,
+            HttpLimits limits,
+            @Nullable SslContext tls,
+            RequestHandler handler,
+            PrometheusRegistry metrics) {
+        this.loop = loop;
+        this.tls = tls;
+        this.connections = new Connections(loop, limits, handler, metrics);
+    }
+
+    public ChannelFuture listen(InetSocketAddress address) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop.netty())
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                // Emptying the accept queue in one turn is what lets the horizon speak for it.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG + 1))
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address);
+        listener = bound.channel();
+        return bound;
+    }
+
+    private void accept(Channel channel) {
+        Connection connection = connections.add(channel);
+        if (connection == null) {
+            return;
+        }
+        channel.pipeline().addLast(connection);
+        if (tls != null) {
+            SslHandler handler = tls.newHandler(channel.alloc());
+            // The sweep limits a slow handshake, and unlike a timer it does not count our own pauses.
+            handler.setHandshakeTimeoutMillis(0);
+            channel.pipeline().addLast(handler);
+        }
+        channel.pipeline().addLast(new ProtocolSniffer(connection), new Hangup(connection));
+    }
+
+    public int connections() {
+        return connections.size();
+    }
+
+    /**
+     * Stops listening, tells callers to go elsewhere, answers what they have sent, and then runs {@code stopped}.
+     *
+     * @param longestAnswer the most time that the handler can take
+     */
+    public void drain(Duration longestAnswer, Runnable stopped) {
+        if (listener != null) {
+            listener.close();
+        }
+        connections.announceClose(stopped);
+        loop.after(GRACE, () -> connections.snapshot().forEach(Connection::closeWhenAnswered));
+        loop.after(GRACE.plus(longestAnswer), () -> connections.snapshot().forEach(Connection::abort));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tallowpay.gateway.http;
+
+/**
+ * The earliest moment at which what one connection is now reading could have arrived. That is the {@link
+ * Horizon}, unless this connection had input that the poll behind the horizon did not clear.
+ */
+final class InputAge {
+    private long arrivedAt;
+    private boolean leftUnread;
+    private long leftAt;
+    private boolean pinned;
+    private long pinnedAt;
+
+    /** Input may have waited with the connection in the accept queue, where no poll sees it. */
+    InputAge(long horizon, long now) {
+        arrivedAt = horizon;
+        leaveUnread(now);
+    }
+
+    void beginRead(long horizon) {
+        // A poll that began after we left the socket, and did not lead to a read, found it empty.
+        boolean seenEmpty = !leftUnread || horizon - leftAt > 0;
+        if (seenEmpty && horizon - arrivedAt > 0) {
+            arrivedAt = horizon;
+        }
+        leftUnread = false;
+    }
+
+    /** Input may be waiting now, and is as old as the last that was read. */
+    void leaveUnread(long now) {
+        leftUnread = true;
+        leftAt = now;
+    }
+
+    /**
+     * Keeps input this old until {@link #unpin}, even if the socket runs dry: behind a full receive window,
+     * more of it waits on the sender's side.
+     */
+    void pin() {
+        pinnedAt = arrivedAt;
+        pinned = true;
+    }
+
+    /** All further input is known to have been sent after {@code sentAfter}. */
+    void unpin(long sentAfter) {
+        pinned = false;
+        if (sentAfter - arrivedAt > 0) {
+            arrivedAt = sentAfter;
+        }
+    }
+
+    boolean pinned() {
+        return pinned;
+    }
+
+    long arrivedAt() {
+        return pinned ? pinnedAt : arrivedAt;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tallowpay.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.util.List;
+
+/** Picks the protocol from the first bytes. HTTP/2 opens with the same preface after ALPN as in clear text. */
+final class ProtocolSniffer extends ByteToMessageDecoder {
+    private final Connection connection;
+
+    ProtocolSniffer(Connection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
+        int known = Math.min(input.readableBytes(), preface.readableBytes());
+        Session session;
+        if (!ByteBufUtil.equals(preface, preface.readerIndex(), input, input.readerIndex(), known)) {
+            Http1Session http1 = new Http1Session(connection);
+            context.pipeline().addAfter(context.name(), null, http1).addAfter(context.name(), null, http1.codec());
+            session = http1;
+        } else if (known == preface.readableBytes()) {
+            Http2Session http2 = new Http2Session(connection);
+            context.pipeline().addAfter(context.name(), null, http2.codec());
+            session = http2;
+        } else {
+            return;
+        }
+        connection.speak(session);
+        session.onInput(input.readableBytes());
+        if (connection.all().closing()) {
+            session.announceClose();
+        }
+        context.pipeline().remove(this);
+    }
+}

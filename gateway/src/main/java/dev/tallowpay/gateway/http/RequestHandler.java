@@ -1,0 +1,10 @@
+package dev.tallowpay.gateway.http;
+
+import java.util.function.Consumer;
+
+/** What the server does with a request. */
+@FunctionalInterface
+public interface RequestHandler {
+    /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
+    void handle(Inbound request, Consumer<Outbound> respond);
+}

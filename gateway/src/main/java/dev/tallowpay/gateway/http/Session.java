@@ -1,0 +1,16 @@
+package dev.tallowpay.gateway.http;
+
+/** The protocol that a {@link Connection} speaks. */
+interface Session {
+    /** Bytes have come from the socket, and are about to be decoded. */
+    void onInput(int bytes);
+
+    /** Gives up on requests that began in or before this sweep and are still incomplete. */
+    void abandonRequestsFrom(long sweep);
+
+    /** Asks the caller to send no more requests here, and serves those that are on their way. */
+    void announceClose();
+
+    /** Closes as soon as the requests already begun are answered. */
+    void closeWhenAnswered();
+}

@@ -1,5 +1,7 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.overload.RetryPlan;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * if not, {@link #outcome} is the result. Not thread-safe.
  */
 public final class Intention {
-    /** How long after an attempt's deadline its answer may still be on the way back. */
-    public static final long LINK_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private static final long SILENCE_SPREAD_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final int MAX_CONNECT_TRIES = 8;
 
     private final boolean write;
@@ -78,7 +76,7 @@ public final class Intention {
 
     /** How long to wait for the answer to an attempt that is sent now before reporting {@link #silent}. */
     public long timeoutNanos(long now) {
-        return TimeUnit.MILLISECONDS.toNanos(deadlineMillis(now)) + LINK_ALLOWANCE_NANOS;
+        return TimeUnit.MILLISECONDS.toNanos(deadlineMillis(now)) + RetryPlan.ANSWER_GRACE.toNanos();
     }
 
     /**
@@ -91,11 +89,12 @@ public final class Intention {
      */
     public boolean answered(Outcome answer, long retryAfterMillis, @Nullable String booked, long now) {
         fold(answer);
-        if (answer.settled() || booked == null) {
+        if (answer.settled()) {
             return false;
         }
         // Only the gateway that made the booking can honour it.
-        return again(now + TimeUnit.MILLISECONDS.toNanos(retryAfterMillis), booked);
+        long hintNanos = TimeUnit.MILLISECONDS.toNanos(retryAfterMillis);
+        return again(RetryPlan.afterHint(booked != null, hintNanos, giveUpAt - now), booked, now);
     }
 
     /**
@@ -107,7 +106,7 @@ public final class Intention {
     public boolean silent(Survey survey, long now, RandomGenerator random) {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
         gateway = survey.refuge() >= 0 ? survey.refuge() : anotherGateway(random);
-        return again(now + (long) (random.nextDouble() * survey.silentShare() * SILENCE_SPREAD_NANOS), null);
+        return again(RetryPlan.afterSilence(survey.silentShare(), giveUpAt - now, random), null, now);
     }
 
     /**
@@ -119,13 +118,15 @@ public final class Intention {
         ticket = null;
         // The first step is random, so that a dead gateway's callers do not all land on its neighbour.
         gateway = failedConnects == 0 ? anotherGateway(random) : (gateway + 1) % gateways;
-        dueAt = now;
-        if (++failedConnects > Math.min(gateways, MAX_CONNECT_TRIES)) {
-            // Every device is locked out, and they must not all be at the door when it opens.
-            failedConnects = 0;
-            dueAt += (long) (random.nextDouble() * SILENCE_SPREAD_NANOS);
+        if (++failedConnects <= Math.min(gateways, MAX_CONNECT_TRIES)) {
+            dueAt = now;
+            return giveUpAt - now > 0;
         }
-        return giveUpAt - dueAt > 0;
+        // Every device is locked out, and they must not all be at the door when it opens.
+        failedConnects = 0;
+        OptionalLong wait = RetryPlan.afterSilence(giveUpAt - now, random);
+        dueAt = now + wait.orElse(0);
+        return wait.isPresent();
     }
 
     /** Chooses the gateways to check once this attempt's answer is {@link Survey#OVERDUE_NANOS overdue}. */
@@ -145,13 +146,13 @@ public final class Intention {
         }
     }
 
-    private boolean again(long at, @Nullable String booked) {
-        if (giveUpAt - at <= 0) {
+    private boolean again(OptionalLong wait, @Nullable String booked, long now) {
+        if (wait.isEmpty()) {
             return false;
         }
         number++;
         failedConnects = 0;
-        dueAt = at;
+        dueAt = now + wait.getAsLong();
         ticket = booked;
         return true;
     }

@@ -6,31 +6,30 @@ import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import io.netty.channel.ChannelFuture;
-import java.net.InetSocketAddress;
 import java.util.Map;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
 public final class GatewayRole implements Role {
     private final HttpServer server;
-    private final InetSocketAddress address;
     private final ChannelFuture bound;
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
         Api api = new Api(settings.tokenKey(), node.roster().shards(), edge, node.loop(), node.metrics());
         this.server = new HttpServer(node.loop(), settings.limits(), settings.tls(), api, node.metrics());
-        this.address = settings.address();
-        this.bound = server.listen(address);
+        this.bound = server.listen(settings.address()).addListener(result -> {
+            if (!result.isSuccess()) {
+                // Netty only logs what a listener throws; a failed task ends the process.
+                node.loop().execute(() -> {
+                    throw new IllegalStateException("cannot listen on " + settings.address(), result.cause());
+                });
+            }
+        });
     }
 
     /** Call on the loop. */
     public static GatewayRole start(Node node, GatewaySettings settings, Edge edge) {
         return new GatewayRole(node, settings, edge);
-    }
-
-    /** Completes when the port is open, or fails if it cannot be opened. */
-    public ChannelFuture bound() {
-        return bound;
     }
 
     @Override
@@ -40,9 +39,7 @@ public final class GatewayRole implements Role {
 
     @Override
     public Map<String, Object> status() {
-        return bound.cause() != null
-                ? Map.of("error", "cannot listen on " + address + ": " + bound.cause().getMessage())
-                : Map.of("connections", server.connections(), "draining", draining);
+        return Map.of("connections", server.connections(), "draining", draining);
     }
 
     @Override

@@ -32,7 +32,17 @@ public final class RetryPlan {
 
     /** After a timeout or a reset, when no server had the chance to book a return. */
     public static OptionalLong afterSilence(long patienceNanos, RandomGenerator random) {
-        long wait = random.nextLong(SILENCE_SPAN.toNanos());
+        return afterSilence(1, patienceNanos, random);
+    }
+
+    /**
+     * After silence from one of several servers. The fewer of them are silent, the fewer callers have to
+     * come back, and the sooner they all can.
+     *
+     * @param silentShare the silent share of a random sample of the servers, counting the caller's own
+     */
+    public static OptionalLong afterSilence(double silentShare, long patienceNanos, RandomGenerator random) {
+        long wait = random.nextLong((long) (silentShare * SILENCE_SPAN.toNanos()));
         return wait + LAST_CALL_NANOS <= patienceNanos ? OptionalLong.of(wait) : OptionalLong.empty();
     }
 }

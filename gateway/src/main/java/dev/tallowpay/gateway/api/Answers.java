@@ -37,7 +37,7 @@ final class Answers {
     private final Map<Problem, byte[]> unknownBodies = new EnumMap<>(Problem.class);
 
     Outbound to(BadRequest bad, boolean write) {
-        return problem(bad.problem, bad.detail, json -> {})
+        return problem(bad.problem, bad.detail, _ -> {})
                 .with(Header.OUTCOME, write ? REFUSED : null)
                 .with(Header.WWW_AUTHENTICATE, bad.problem.status == 401 ? "Bearer" : null);
     }
@@ -75,16 +75,15 @@ final class Answers {
 
     private Outbound declined(Response response) {
         Decline decline = response.getDecline();
-        Problem problem =
-                switch (decline.getReason()) {
-                    case INSUFFICIENT_FUNDS -> Problem.INSUFFICIENT_FUNDS;
-                    case TOTAL_DIFFERS -> Problem.TOTAL_DIFFERS;
-                    case REFUND_EXCEEDS_PAYMENT -> Problem.REFUND_EXCEEDS_PAYMENT;
-                    case CART_FULL -> Problem.CART_FULL;
-                    case ISSUE_LIMIT_REACHED -> Problem.ISSUE_LIMIT_REACHED;
-                    case KEY_CLOSED -> Problem.KEY_CLOSED;
-                    case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown decline");
-                };
+        Problem problem = switch (decline.getReason()) {
+            case INSUFFICIENT_FUNDS -> Problem.INSUFFICIENT_FUNDS;
+            case TOTAL_DIFFERS -> Problem.TOTAL_DIFFERS;
+            case REFUND_EXCEEDS_PAYMENT -> Problem.REFUND_EXCEEDS_PAYMENT;
+            case CART_FULL -> Problem.CART_FULL;
+            case ISSUE_LIMIT_REACHED -> Problem.ISSUE_LIMIT_REACHED;
+            case KEY_CLOSED -> Problem.KEY_CLOSED;
+            case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown decline");
+        };
         boolean differs = problem == Problem.TOTAL_DIFFERS;
         String detail = (differs ? "the total was " + decline.getTotal() + "; " : "")
                 + "nothing was done, and trying again takes a new key";
@@ -99,15 +98,15 @@ final class Answers {
     private Outbound rejected(Rejection rejection) {
         return switch (rejection.getReason()) {
             case KEY_REUSED ->
-                problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", json -> {});
+                problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", _ -> {});
             case UNKNOWN_PRODUCT ->
                 problem(
                         Problem.UNKNOWN_PRODUCT,
                         "the merchant has set no price for the sku " + rejection.getSubject(),
                         json -> json.writeStringField("sku", rejection.getSubject()));
             case TOTAL_TOO_LARGE ->
-                problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", json -> {});
-            case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", json -> {});
+                problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", _ -> {});
+            case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", _ -> {});
             case ORDER_NOT_SETTLED -> hinted(refused(Problem.ORDER_NOT_SETTLED, true), SETTLEMENT_NANOS, null);
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };
@@ -141,7 +140,7 @@ final class Answers {
 
     private Outbound fixed(Map<Problem, byte[]> bodies, Problem problem, String detail) {
         byte[] body = bodies.computeIfAbsent(
-                problem, unused -> problem(problem, detail, json -> {}).body());
+                problem, _ -> problem(problem, detail, _ -> {}).body());
         return new Outbound(problem.status, PROBLEM_JSON, body);
     }
 

@@ -78,7 +78,8 @@ public final class Api implements RequestHandler {
                 case MALFORMED -> Problem.MALFORMED_REQUEST.because("the request line, a header or a chunk is garbled");
                 case HEADERS_TOO_LARGE ->
                     Problem.HEADERS_TOO_LARGE.because("the limit is " + HttpLimits.HEADER_BYTES + " bytes");
-                case BODY_TOO_LARGE -> Problem.BODY_TOO_LARGE.because("the limit is " + HttpLimits.BODY_BYTES + " bytes");
+                case BODY_TOO_LARGE ->
+                    Problem.BODY_TOO_LARGE.because("the limit is " + HttpLimits.BODY_BYTES + " bytes");
                 case TOO_SLOW -> Problem.TOO_SLOW.because("the body did not all come in time");
             };
         }
@@ -111,8 +112,8 @@ public final class Api implements RequestHandler {
 
         void end(Outbound answer) {
             metrics.answered(route, answer.status(), clock.nanos() - startedAt);
-            respond.accept(
-                    answer.with(Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(random)));
+            respond.accept(answer.with(
+                    Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(random)));
         }
     }
 }

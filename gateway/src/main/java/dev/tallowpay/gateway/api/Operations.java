@@ -41,7 +41,7 @@ final class Operations {
 
     private static Request.Builder operation(Request.Builder request, Target target, byte[] body) throws BadRequest {
         return switch (target.route()) {
-            case CHECKOUT -> request.setCheckout(JsonReader.parse(body, json -> checkout(json, CHECKOUT)));
+            case CHECKOUT -> request.setCheckout(JsonReader.<Checkout>parse(body, json -> checkout(json, CHECKOUT)));
             case QUOTE ->
                 request.setQuote(
                         JsonReader.parse(body, json -> checkout(json, QUOTE)).getBasket());

@@ -47,7 +47,8 @@ final class Results {
                 json.writeNumberField("amount", response.getToppedUp().getAmount());
             }
             case QUOTE -> quote(json, response.getQuote());
-            case ACCOUNT -> json.writeNumberField("balance", response.getAccount().getBalance());
+            case ACCOUNT ->
+                json.writeNumberField("balance", response.getAccount().getBalance());
             case ORDERS -> page(json, "orders", response.getOrders(), event -> order(json, event, caller));
             case EVENTS -> page(json, "events", response.getEvents(), event -> event(json, event));
             case KEY_STATE -> keyState(json, response);

@@ -20,9 +20,8 @@ record Target(Route route, List<String> segments, String query) {
         int mark = target.indexOf('?');
         String path = withoutOrigin(mark < 0 ? target : target.substring(0, mark));
         for (Route route : Route.ALL) {
-            List<String> segments = route.template.equals(path) && path.indexOf('{') < 0
-                    ? List.of()
-                    : segmentsOf(path, route.template);
+            List<String> segments =
+                    route.template.equals(path) && path.indexOf('{') < 0 ? List.of() : segmentsOf(path, route.template);
             if (segments != null) {
                 return new Target(route, segments, mark < 0 ? "" : target.substring(mark + 1));
             }

@@ -125,7 +125,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             wroteIn = all.sweep();
         }
         flushSoon();
-        return channel.newPromise().addListener(written -> {
+        return channel.newPromise().addListener(_ -> {
             hold(-bytes);
             unwritten--;
             wroteIn = all.sweep();

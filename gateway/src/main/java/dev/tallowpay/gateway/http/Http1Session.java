@@ -118,8 +118,8 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     }
 
     private void begin(HttpRequest head) {
-        Inbound request =
-                new Inbound(head.method().asciiName(), head.uri(), connection.age().arrivedAt());
+        Inbound request = new Inbound(
+                head.method().asciiName(), head.uri(), connection.age().arrivedAt());
         head.headers()
                 .iteratorCharSequence()
                 .forEachRemaining(header -> request.addHeader(header.getKey(), header.getValue()));
@@ -181,7 +181,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             sawLastRequest = true;
             sentLastAnswer = true;
             response.headers().add("Connection", HttpHeaderValues.CLOSE);
-            written.addListener(done -> linger());
+            written.addListener(_ -> linger());
         } else if (!received.head().protocolVersion().isKeepAliveDefault()) {
             response.headers().add("Connection", HttpHeaderValues.KEEP_ALIVE);
         }
@@ -231,7 +231,9 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         closeAnnounced = true;
         closeWhenAnswered = true;
         if (connection.inProgress() == 0) {
-            context().writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(done -> context().close());
+            context()
+                    .writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(_ -> context().close());
         }
     }
 

@@ -194,7 +194,7 @@ final class Http2Session extends Http2EventAdapter implements Session {
         ChannelHandlerContext context = codec.context();
         ChannelPromise written = connection.promiseFor(answer);
         if (!whole) {
-            written.addListener(done -> stopSender(stream));
+            written.addListener(_ -> stopSender(stream));
         }
         if (headOnly) {
             codec.encoder().writeHeaders(context, stream.id(), headersOf(answer), 0, true, written);

@@ -101,7 +101,8 @@ final class AttemptHeaders {
         }
         for (int i = 0; i < TRACEPARENT_CHARS; i++) {
             char c = parent.charAt(i);
-            if (i == 2 || i == 35 || i == 52 ? c != '-' : !HexFormat.isHexDigit(c)) {
+            boolean separator = i == 2 || i == 35 || i == 52;
+            if (separator ? c != '-' : !HexFormat.isHexDigit(c)) {
                 return false;
             }
         }

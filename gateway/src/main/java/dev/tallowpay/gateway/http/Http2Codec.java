@@ -51,9 +51,9 @@ final class Http2Codec extends Http2ConnectionHandler {
                             .maxConcurrentStreams(streams)
                             .maxHeaderListSize(4L * HttpLimits.HEADER_BYTES))
                     // Values that never come again would only push useful ones out of the HPACK table.
-                    .headerSensitivityDetector((name, value) -> Header.REQUEST_ID.lowerCase.equals(name)
-                            || Header.RETRY_TICKET.lowerCase.equals(name)
-                            || Header.RETRY_AFTER_MS.lowerCase.equals(name))
+                    .headerSensitivityDetector((name, value) -> Header.REQUEST_ID.lowerCase.contentEquals(name)
+                            || Header.RETRY_TICKET.lowerCase.contentEquals(name)
+                            || Header.RETRY_AFTER_MS.lowerCase.contentEquals(name))
                     // After a stall an honest caller cancels thousands of streams at once. Cancelling
                     // gains a flooder nothing, because a request counts against the limit until it is answered.
                     .decoderEnforceMaxRstFramesPerWindow(0, 0)

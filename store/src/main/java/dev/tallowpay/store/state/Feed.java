@@ -17,8 +17,7 @@ final class Feed {
     private final Table chunks;
     private final byte[] prefix;
     private final int chunkBytes;
-    private final List<ByteString> newest;
-    private int newestBytes;
+    private OpenChunk newest;
     private long length;
     private long trimmedThrough;
 
@@ -26,8 +25,7 @@ final class Feed {
         this.chunks = chunks;
         this.prefix = prefix;
         this.chunkBytes = chunkBytes;
-        this.newest = new ArrayList<>(stored.getNewestList());
-        this.newestBytes = bytesOf(newest);
+        this.newest = new OpenChunk(stored.getNewest(), stored.getNewestCount());
         this.length = stored.getLength();
         this.trimmedThrough = stored.getTrimmedThrough();
     }
@@ -42,18 +40,14 @@ final class Feed {
 
     void append(ByteString entry) {
         newest.add(entry);
-        newestBytes += bytesOf(entry);
         length++;
         sealIfOver(chunkBytes);
     }
 
     void sealIfOver(int bytes) {
-        if (newestBytes > bytes) {
-            chunks.put(
-                    StorageKeys.chunk(prefix, length),
-                    ChunkRecord.newBuilder().addAllEntries(newest).build().toByteArray());
-            newest.clear();
-            newestBytes = 0;
+        if (newest.sizeBytes() > bytes) {
+            chunks.put(StorageKeys.chunk(prefix, length), newest.toBytes().toByteArray());
+            newest = new OpenChunk();
         }
     }
 
@@ -71,7 +65,9 @@ final class Feed {
                 return !page.isFull();
             });
         }
-        fill(page, newest, length, after);
+        if (!page.isFull()) {
+            fill(page, newest.entries(), length, after);
+        }
         return page.items();
     }
 
@@ -85,9 +81,7 @@ final class Feed {
             deleteChunks(through);
         }
         if (through > sealedThrough) {
-            List<ByteString> gone = newest.subList(0, (int) (through - sealedThrough));
-            newestBytes -= bytesOf(gone);
-            gone.clear();
+            newest = newest.withoutFirst((int) (through - sealedThrough));
         }
         trimmedThrough = through;
     }
@@ -96,12 +90,13 @@ final class Feed {
         return FeedRecord.newBuilder()
                 .setLength(length)
                 .setTrimmedThrough(trimmedThrough)
-                .addAllNewest(newest)
+                .setNewest(newest.toBytes())
+                .setNewestCount(newest.count())
                 .build();
     }
 
     private long sealedThrough() {
-        return length - newest.size();
+        return length - newest.count();
     }
 
     private void deleteChunks(long through) {
@@ -119,18 +114,5 @@ final class Feed {
         for (int i = first; i < entries.size() && !page.isFull(); i++) {
             page.add(entries.get(i), entries.get(i).size());
         }
-    }
-
-    private static int bytesOf(List<ByteString> entries) {
-        int bytes = 0;
-        for (ByteString entry : entries) {
-            bytes += bytesOf(entry);
-        }
-        return bytes;
-    }
-
-    /** With its tag and length, so that empty entries fill a chunk too. */
-    private static int bytesOf(ByteString entry) {
-        return entry.size() + 2;
     }
 }

@@ -28,10 +28,8 @@ final class Mutations {
                 case ADD ->
                     add(owner, mutation.getAdd().getCounter(), mutation.getAdd().getDelta());
                 case APPEND ->
-                    owner.head()
-                            .append(
-                                    mutation.getAppend().getFeed(),
-                                    mutation.getAppend().getValue());
+                    owner.append(
+                            mutation.getAppend().getFeed(), mutation.getAppend().getValue());
                 case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked mutation");
             }
         }
@@ -51,7 +49,7 @@ final class Mutations {
 
     private static void add(Owner owner, Counter counter, long delta) {
         if (counter.hasTotal()) {
-            owner.head().setTotal(counter.getTotal(), saturatedSum(owner.count(counter), delta));
+            owner.setTotal(counter.getTotal(), saturatedSum(owner.count(counter), delta));
             return;
         }
         Row stored = owner.row(counter.getRow());

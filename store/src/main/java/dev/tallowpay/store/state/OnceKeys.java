@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.OnceKey;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.state.records.ExpiryRecord;
@@ -17,8 +18,6 @@ final class OnceKeys {
     /** Keys fall due together at multiples of this, so that few log entries have any to forget. */
     static final long EXPIRY_STEP_MILLIS = 1000;
 
-    private static final Decision CLOSED =
-            Decision.newBuilder().setState(Decision.State.CLOSED).build();
     private static final Decision MISMATCH =
             Decision.newBuilder().setState(Decision.State.MISMATCH).build();
 
@@ -50,18 +49,22 @@ final class OnceKeys {
         return record == null ? Decision.getDefaultInstance() : replayOf(record);
     }
 
-    Decision close(Owner owner, String key) {
-        KeyRecord record = find(owner, key);
+    Decision close(Owner owner, KeyRef key) {
+        KeyRecord record = find(owner, key.getKey());
         if (record != null) {
             return replayOf(record);
         }
-        store(StorageKeys.onceKey(owner.key(), key), ByteString.EMPTY, CLOSED);
-        return CLOSED;
+        Decision closed = Decision.newBuilder()
+                .setState(Decision.State.CLOSED)
+                .setRequestId(key.getRequestId())
+                .build();
+        store(owner, StorageKeys.onceKey(owner.key(), key.getKey()), ByteString.EMPTY, closed);
+        return closed;
     }
 
     void settle(Owner owner, OnceKey once, Decision decision, long nowMillis) {
         byte[] key = StorageKeys.onceKey(owner.key(), once.getKey());
-        store(key, once.getFingerprint(), decision);
+        store(owner, key, once.getFingerprint(), decision);
         if (once.getExpires() && decision.getState() == Decision.State.APPLIED) {
             long dueMillis = Math.ceilDiv(nowMillis + RETENTION_MILLIS, EXPIRY_STEP_MILLIS) * EXPIRY_STEP_MILLIS;
             expiries.append(ExpiryRecord.newBuilder()
@@ -94,11 +97,13 @@ final class OnceKeys {
     }
 
     private @Nullable KeyRecord find(Owner owner, String key) {
-        byte[] stored = table.get(StorageKeys.onceKey(owner.key(), key));
+        byte[] storageKey = StorageKeys.onceKey(owner.key(), key);
+        byte[] stored = owner.mayHaveKey(storageKey) ? table.get(storageKey) : null;
         return stored == null ? null : Records.parse(KeyRecord.parser(), stored);
     }
 
-    private void store(byte[] key, ByteString fingerprint, Decision decision) {
+    private void store(Owner owner, byte[] key, ByteString fingerprint, Decision decision) {
+        owner.noteKey(key);
         table.put(
                 key,
                 KeyRecord.newBuilder()

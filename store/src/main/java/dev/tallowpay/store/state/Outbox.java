@@ -17,11 +17,18 @@ final class Outbox {
     /** A pull takes no further stream once it holds this much. */
     private static final int PULL_BYTES = 2 * StoreLimits.PAGE_BYTES;
 
+    private static final long RANK_MEMORY_MILLIS = 1000;
+
     private final ShardId shard;
     private final List<OutboxStream> streams;
 
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
     private int turn;
+
+    /** The first in line among the relays that have pulled lately. Like leases, it is not replicated. */
+    private long bestRank = Long.MAX_VALUE;
+
+    private long bestRankSeenMillis;
 
     Outbox(ShardId shard, ShardFeeds feeds) {
         this.shard = shard;
@@ -39,7 +46,11 @@ final class Outbox {
     }
 
     Pulled pull(Pull pull, long nowMillis) {
-        Pulled.Builder pulled = Pulled.newBuilder();
+        if (pull.getRank() <= bestRank || nowMillis - bestRankSeenMillis > RANK_MEMORY_MILLIS) {
+            bestRank = pull.getRank();
+            bestRankSeenMillis = nowMillis;
+        }
+        Pulled.Builder pulled = Pulled.newBuilder().setOutranked(pull.getRank() > bestRank);
         int bytes = 0;
         for (int i = 0; i < streams.size() && bytes < PULL_BYTES; i++) {
             int destination = turn;

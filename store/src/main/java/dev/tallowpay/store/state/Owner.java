@@ -1,23 +1,57 @@
 package dev.tallowpay.store.state;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.state.records.FeedRecord;
 import dev.tallowpay.store.state.records.HeadRecord;
-import dev.tallowpay.store.state.records.RowRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One owner's totals, feeds and rows. The head is read on first use and written back by {@link #save}. */
+/**
+ * One owner's data, as of its head and the changes made since. The head is one stored record with all
+ * that a typical transaction needs: totals, the ends of feeds, a filter of keys, and rows while they
+ * are few. So a checkout or a cart edit reads one record and writes two, the head and its key.
+ */
 final class Owner {
-    private final Database database;
+    /** A busy feed is sealed at about the size of a block. */
+    private static final int CHUNK_BYTES = 4096;
+
+    /** Every change rewrites the head, so it takes only this much of a feed to disk. */
+    private static final int CARRIED_BYTES = 256;
+
+    private static final int PACKED_ROWS_BYTES = 1024;
+
+    private final Table history;
     private final String name;
     private final byte[] key;
-    private @Nullable Head head;
+    private final HeadRecord stored;
+    private final long[] totals = new long[StoreLimits.TOTALS_AND_FEEDS];
+    private final List<Feed> feeds = new ArrayList<>(1);
+    private int totalsPresent;
+    private ByteString keyFilter;
 
-    Owner(Database database, String name) {
-        this.database = database;
+    /** Null until first used. */
+    private @Nullable Rows rows;
+
+    private boolean changed;
+
+    Owner(Table history, String name, byte[] key, HeadRecord stored) {
+        this.history = history;
         this.name = name;
-        this.key = StorageKeys.owner(name);
+        this.key = key;
+        this.stored = stored;
+        this.totalsPresent = stored.getTotalsPresent();
+        this.keyFilter = stored.getKeyFilter();
+        for (int i = 0; i < stored.getTotalsCount(); i++) {
+            totals[i] = stored.getTotals(i);
+        }
+        for (int i = 0; i < stored.getFeedsCount(); i++) {
+            addFeed(stored.getFeeds(i));
+        }
     }
 
     String name() {
@@ -28,62 +62,103 @@ final class Owner {
         return key;
     }
 
-    Head head() {
-        if (head == null) {
-            byte[] stored = database.heads().get(key);
-            HeadRecord record =
-                    stored == null ? HeadRecord.getDefaultInstance() : Records.parse(HeadRecord.parser(), stored);
-            head = new Head(database.history(), key, record);
-        }
-        return head;
-    }
-
     long count(Counter counter) {
         if (counter.hasTotal()) {
-            return head().total(counter.getTotal(), counter.getInitial());
+            return (totalsPresent & (1 << counter.getTotal())) == 0 ? counter.getInitial() : totals[counter.getTotal()];
         }
         Row row = row(counter.getRow());
         return row == null ? counter.getInitial() : row.getNumber();
     }
 
+    void setTotal(int number, long value) {
+        totals[number] = value;
+        totalsPresent |= 1 << number;
+        changed = true;
+    }
+
+    long feedLength(int number) {
+        return number < feeds.size() ? feeds.get(number).length() : 0;
+    }
+
+    List<ByteString> readFeed(int number, long after, int limit) {
+        return number < feeds.size() ? feeds.get(number).read(after, limit) : List.of();
+    }
+
+    void append(int number, ByteString entry) {
+        while (feeds.size() <= number) {
+            addFeed(FeedRecord.getDefaultInstance());
+        }
+        feeds.get(number).append(entry);
+        changed = true;
+    }
+
     @Nullable
     Row row(String name) {
-        byte[] stored = database.history().get(StorageKeys.row(key, name));
-        return stored == null ? null : toRow(name, stored);
+        return rows().get(name);
+    }
+
+    void scan(String prefix, String after, Predicate<Row> visitor) {
+        rows().scan(prefix, after, visitor);
     }
 
     void put(Row row) {
-        RowRecord record = RowRecord.newBuilder()
-                .setValue(row.getValue())
-                .setNumber(row.getNumber())
-                .build();
-        database.history().put(StorageKeys.row(key, row.getName()), record.toByteArray());
-    }
-
-    void delete(String name) {
-        database.history().delete(StorageKeys.row(key, name));
-    }
-
-    /** Visits rows in order while the visitor returns true. An empty {@code after} starts at the first. */
-    void scan(String prefix, String after, Predicate<Row> visitor) {
-        byte[] first = StorageKeys.row(key, prefix);
-        byte[] from = after.isEmpty() ? first : StorageKeys.successor(StorageKeys.row(key, after));
-        database.history()
-                .scan(first, from, (row, stored) -> visitor.test(toRow(StorageKeys.rowName(key, row), stored)));
-    }
-
-    void save() {
-        if (head != null) {
-            head.saveTo(database.heads());
+        rows().put(row);
+        if (rows instanceof PackedRows packed) {
+            changed = true;
+            if (packed.sizeBytes() > PACKED_ROWS_BYTES) {
+                rows = new SeparateRows(history, key);
+                packed.copyTo(rows);
+            }
         }
     }
 
-    private static Row toRow(String name, byte[] stored) {
-        RowRecord record = Records.parse(RowRecord.parser(), stored);
-        return Row.newBuilder()
-                .setName(name)
-                .setValue(record.getValue())
-                .setNumber(record.getNumber())
-                .build();
+    void delete(String name) {
+        rows().delete(name);
+        changed |= rows instanceof PackedRows;
+    }
+
+    boolean mayHaveKey(byte[] onceKey) {
+        return KeyFilter.mayContain(keyFilter, onceKey);
+    }
+
+    void noteKey(byte[] onceKey) {
+        keyFilter = KeyFilter.with(keyFilter, onceKey);
+        changed = true;
+    }
+
+    boolean isChanged() {
+        return changed;
+    }
+
+    /** Seals what the head should not carry, and returns the head. */
+    HeadRecord toRecord() {
+        HeadRecord.Builder record =
+                HeadRecord.newBuilder().setTotalsPresent(totalsPresent).setKeyFilter(keyFilter);
+        for (int i = 0; totalsPresent >>> i != 0; i++) {
+            record.addTotals(totals[i]);
+        }
+        for (Feed feed : feeds) {
+            feed.sealIfOver(CARRIED_BYTES);
+            record.addFeeds(feed.toRecord());
+        }
+        if (rows == null) {
+            record.setRows(stored.getRows()).setRowsMovedOut(stored.getRowsMovedOut());
+        } else if (rows instanceof PackedRows packed) {
+            record.setRows(packed.toBytes());
+        } else {
+            record.setRowsMovedOut(true);
+        }
+        return record.build();
+    }
+
+    private Rows rows() {
+        if (rows == null) {
+            rows = stored.getRowsMovedOut() ? new SeparateRows(history, key) : new PackedRows(stored.getRows());
+        }
+        return rows;
+    }
+
+    private void addFeed(FeedRecord record) {
+        feeds.add(new Feed(history, StorageKeys.feed(key, feeds.size()), CHUNK_BYTES, record));
     }
 }

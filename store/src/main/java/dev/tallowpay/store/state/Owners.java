@@ -1,25 +1,39 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.state.records.HeadRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
-/** The owners written to since the last save. A busy one is read and written once for many commands. */
+/**
+ * Finds owners: among those touched since the last save, then in the cache, then in the table. A busy
+ * owner is parsed and written once for many commands.
+ */
 final class Owners {
+    private static final byte[] NO_HEAD = {};
+
     private final Database database;
+    private final HeadCache cache;
     private final Map<String, Owner> touched = new HashMap<>();
 
-    Owners(Database database) {
+    Owners(Database database, HeadCache cache) {
         this.database = database;
+        this.cache = cache;
     }
 
     Owner forWriting(String name) {
-        return touched.computeIfAbsent(name, absent -> new Owner(database, absent));
+        Owner owner = touched.get(name);
+        if (owner == null) {
+            owner = load(name);
+            touched.put(name, owner);
+        }
+        return owner;
     }
 
-    /** Keeps nothing, so reads alone use no memory. */
+    /** Keeps no objects, so reads alone never make a save due. */
     Owner forReading(String name) {
         Owner owner = touched.get(name);
-        return owner == null ? new Owner(database, name) : owner;
+        return owner == null ? load(name) : owner;
     }
 
     int touched() {
@@ -27,7 +41,23 @@ final class Owners {
     }
 
     void save() {
-        touched.values().forEach(Owner::save);
+        for (Owner owner : touched.values()) {
+            if (owner.isChanged()) {
+                byte[] head = owner.toRecord().toByteArray();
+                database.heads().put(owner.key(), head);
+                cache.put(owner.key(), head);
+            }
+        }
         touched.clear();
+    }
+
+    private Owner load(String name) {
+        byte[] key = StorageKeys.owner(name);
+        byte[] head = cache.get(key);
+        if (head == null) {
+            head = Objects.requireNonNullElse(database.heads().get(key), NO_HEAD);
+            cache.put(key, head);
+        }
+        return new Owner(database.history(), name, key, Records.parse(HeadRecord.parser(), head));
     }
 }

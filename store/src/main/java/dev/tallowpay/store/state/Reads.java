@@ -40,7 +40,7 @@ final class Reads {
                         : Found.newBuilder().addRows(row).build();
             }
             case SCAN -> scan(owner, read.getScan());
-            case PAGE -> page(owner.head(), read.getPage());
+            case PAGE -> page(owner, read.getPage());
             case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked read");
         };
     }
@@ -59,9 +59,9 @@ final class Reads {
         return found.addAllRows(page.items()).build();
     }
 
-    private static Found page(Head head, Read.Page page) {
-        List<ByteString> entries = head.readFeed(page.getFeed(), page.getAfter(), page.getLimit());
-        long length = head.feedLength(page.getFeed());
+    private static Found page(Owner owner, Read.Page page) {
+        List<ByteString> entries = owner.readFeed(page.getFeed(), page.getAfter(), page.getLimit());
+        long length = owner.feedLength(page.getFeed());
         return Found.newBuilder()
                 .addAllEntries(entries)
                 .setNumber(length)

@@ -53,9 +53,9 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public List<byte[]> apply(long index, long logTimeMillis, List<byte[]> commands, boolean answer) {
+    public List<byte[]> apply(long index, long term, long logTimeMillis, List<byte[]> commands, boolean answer) {
         Shard shard = opened().shard();
-        shard.beginEntry(index, logTimeMillis);
+        shard.beginEntry(index, term, logTimeMillis);
         List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
         for (byte[] command : commands) {
             StoreResponse response = shard.write(command);
@@ -82,6 +82,11 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public long appliedIndex() {
         return opened.shard().appliedIndex();
+    }
+
+    @Override
+    public long appliedTerm() {
+        return opened.shard().appliedTerm();
     }
 
     @Override

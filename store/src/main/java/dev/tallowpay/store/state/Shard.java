@@ -28,7 +28,7 @@ final class Shard {
         this.record = stored.toBuilder();
         this.checks = new RequestChecks(id);
         this.feeds = new ShardFeeds(database);
-        this.owners = new Owners(database);
+        this.owners = new Owners(database, new HeadCache(Runtime.getRuntime().maxMemory() / 4));
         this.keys = new OnceKeys(database.history(), feeds);
         this.published = new PublishedChanges(feeds);
         this.outbox = new Outbox(id, feeds);
@@ -41,16 +41,20 @@ final class Shard {
         return record.getAppliedIndex();
     }
 
+    long appliedTerm() {
+        return record.getAppliedTerm();
+    }
+
     long appliedTimeMillis() {
         return record.getAppliedTimeMillis();
     }
 
-    void beginEntry(long index, long logTimeMillis) {
+    void beginEntry(long index, long term, long logTimeMillis) {
         if (index <= appliedIndex() || logTimeMillis < appliedTimeMillis()) {
             throw new IllegalArgumentException("entry %d at %d ms does not follow entry %d at %d ms"
                     .formatted(index, logTimeMillis, appliedIndex(), appliedTimeMillis()));
         }
-        record.setAppliedIndex(index).setAppliedTimeMillis(logTimeMillis);
+        record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
         keys.forgetDue(logTimeMillis);
     }
 
@@ -64,10 +68,11 @@ final class Shard {
                     checks.check(request.getTransaction(), command.length);
                     response.setDecision(transactions.decide(request.getTransaction(), appliedTimeMillis()));
                 }
-                case CLOSE_KEY ->
-                    response.setDecision(keys.close(
-                            ownerOf(request.getCloseKey()),
-                            request.getCloseKey().getKey()));
+                case CLOSE_KEY -> {
+                    KeyRef key = request.getCloseKey();
+                    checks.checkLocal(key.getOwner());
+                    response.setDecision(keys.close(owners.forWriting(key.getOwner()), key));
+                }
                 case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver()));
                 case ACKNOWLEDGE -> outbox.acknowledge(request.getAcknowledge());
                 default -> throw new InvalidRequest("not a write");
@@ -83,10 +88,11 @@ final class Shard {
         try {
             StoreRequest request = parse(query);
             switch (request.getKindCase()) {
-                case LOOK_UP_KEY ->
-                    response.setDecision(keys.lookUp(
-                            ownerOf(request.getLookUpKey()),
-                            request.getLookUpKey().getKey()));
+                case LOOK_UP_KEY -> {
+                    KeyRef key = request.getLookUpKey();
+                    checks.checkLocal(key.getOwner());
+                    response.setDecision(keys.lookUp(owners.forReading(key.getOwner()), key.getKey()));
+                }
                 case QUERY -> {
                     checks.check(request.getQuery(), query.length);
                     response.setFindings(find(request.getQuery()));
@@ -122,11 +128,6 @@ final class Shard {
                 .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
                 .setChangesPosition(published.position())
                 .build();
-    }
-
-    private Owner ownerOf(KeyRef key) {
-        checks.checkLocal(key.getOwner());
-        return owners.forReading(key.getOwner());
     }
 
     private static StoreRequest parse(byte[] request) {

@@ -26,7 +26,7 @@ public interface StateMachine extends AutoCloseable {
      * @param answer false if nobody waits here, which saves building the answers
      * @return one answer for each command, or nothing if {@code answer} is false
      */
-    List<byte[]> apply(long index, long logTimeMillis, List<byte[]> commands, boolean answer);
+    List<byte[]> apply(long index, long term, long logTimeMillis, List<byte[]> commands, boolean answer);
 
     /**
      * Answers from everything applied so far.
@@ -44,6 +44,9 @@ public interface StateMachine extends AutoCloseable {
     boolean maintain();
 
     long appliedIndex();
+
+    /** The term of the last entry applied; 0 if there is none. */
+    long appliedTerm();
 
     /** The log time of the last entry applied. */
     long appliedTimeMillis();

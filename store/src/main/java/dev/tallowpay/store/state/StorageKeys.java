@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.store.api.Placement;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** The layout of keys in RocksDB. An owner's keys begin with its slot; the shard's own sort after every slot. */
 final class StorageKeys {
@@ -56,6 +57,14 @@ final class StorageKeys {
 
     static long lastPositionOf(byte[] chunk) {
         return ByteBuffer.wrap(chunk).getLong(chunk.length - Long.BYTES);
+    }
+
+    /** Stored key filters depend on this, so it is part of the format. */
+    static long hash(byte[] key) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key);
+        long spread = checksum.getValue() * 0xD6E8FEB86659FD93L;
+        return spread ^ (spread >>> Integer.SIZE);
     }
 
     /** The least key that is greater than this one. */

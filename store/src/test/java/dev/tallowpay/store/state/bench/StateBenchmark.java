@@ -121,7 +121,7 @@ public final class StateBenchmark {
     private void apply(List<byte[]> commands) {
         long start = System.nanoTime();
         index++;
-        state.apply(index, index, commands, true);
+        state.apply(index, 1, index, commands, true);
         longestCallNanos = Math.max(longestCallNanos, System.nanoTime() - start);
     }
 

@@ -1,0 +1,140 @@
+package dev.tallowpay.store.state;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recently used heads, as bytes, in bounded memory. A hit costs two or three cache misses where
+ * RocksDB's own caches cost dozens, and the garbage collector has no objects here to trace.
+ *
+ * <p>Cells lie end to end in a ring, and are rewritten in place while the value fits. When the ring
+ * comes round it overwrites the oldest. The index may forget a cell, but never has two for one key.
+ */
+final class HeadCache {
+    private static final int SEGMENT_BYTES = 1 << 18;
+    private static final int WAYS = 8;
+
+    /** Cells are multiples of this, which leaves a value room to grow. */
+    private static final int GRAIN = 128;
+
+    /** A cell begins with three shorts: its own size, the key's length and the value's. */
+    private static final int HEADER = 3 * Short.BYTES;
+
+    private static final int LARGEST_CELL = 16 * 1024;
+    private static final int TAG_BITS = 16;
+
+    /** Allocated as the ring first reaches them. */
+    private final ByteBuffer[] segments;
+
+    /** Each entry is a cell's address in grains and some bits of its key's hash, or 0. */
+    private final long[] index;
+
+    private final long ringBytes;
+
+    /** Addresses only grow. They start high, so that an empty entry looks overwritten. */
+    private long nextAddress;
+
+    HeadCache(long budgetBytes) {
+        segments = new ByteBuffer[(int) Math.max(1, budgetBytes / SEGMENT_BYTES)];
+        ringBytes = (long) segments.length * SEGMENT_BYTES;
+        index = new long[(int) (ringBytes / GRAIN)];
+        nextAddress = 2 * ringBytes;
+    }
+
+    byte @Nullable [] get(byte[] key) {
+        int entry = find(key, StorageKeys.hash(key));
+        if (entry < 0) {
+            return null;
+        }
+        long address = addressAt(entry);
+        byte[] value = new byte[segment(address).getShort(offset(address) + 2 * Short.BYTES)]; segment(address).get(offset(address) + HEADER + key.length, value); return value;
+    }
+
+    void put(byte[] key, byte[] value) {
+        long hash = StorageKeys.hash(key);
+        int needed = HEADER + key.length + value.length;
+        int entry = find(key, hash);
+        if (entry >= 0) {
+            long address = addressAt(entry);
+            if (needed <= segment(address).getShort(offset(address))) {
+                writeValue(address, key, value);
+                return;
+            }
+            index[entry] = 0;
+        }
+        if (needed <= LARGEST_CELL) {
+            long address = allocate(Math.ceilDiv(needed, GRAIN) * GRAIN, key);
+            writeValue(address, key, value);
+            index[oldestIn(bucket(hash))] = (address / GRAIN) << TAG_BITS | (char) hash;
+        }
+    }
+
+    private int find(byte[] key, long hash) {
+        int bucket = bucket(hash);
+        for (int entry = bucket; entry < bucket + WAYS; entry++) {
+            long address = addressAt(entry);
+            if ((char) index[entry] == (char) hash && address >= nextAddress - ringBytes) {
+                ByteBuffer segment = segment(address);
+                int start = segment.arrayOffset() + offset(address) + HEADER;
+                int end = start + segment.getShort(offset(address) + Short.BYTES);
+                if (Arrays.equals(segment.array(), start, end, key, 0, key.length)) {
+                    return entry;
+                }
+            }
+        }
+        return -1;
+    }
+
+    private long allocate(int cellBytes, byte[] key) {
+        if (offset(nextAddress) + cellBytes > SEGMENT_BYTES) {
+            nextAddress += SEGMENT_BYTES - offset(nextAddress);
+        }
+        long address = nextAddress;
+        nextAddress += cellBytes;
+        if (segments[segmentNumber(address)] == null) {
+            segments[segmentNumber(address)] = ByteBuffer.allocate(SEGMENT_BYTES);
+        }
+        segment(address)
+                .putShort(offset(address), (short) cellBytes)
+                .putShort(offset(address) + Short.BYTES, (short) key.length)
+                .put(offset(address) + HEADER, key);
+        return address;
+    }
+
+    private void writeValue(long address, byte[] key, byte[] value) {
+        segment(address)
+                .putShort(offset(address) + 2 * Short.BYTES, (short) value.length)
+                .put(offset(address) + HEADER + key.length, value);
+    }
+
+    private int oldestIn(int bucket) {
+        int oldest = bucket;
+        for (int entry = bucket + 1; entry < bucket + WAYS; entry++) {
+            if (addressAt(entry) < addressAt(oldest)) {
+                oldest = entry;
+            }
+        }
+        return oldest;
+    }
+
+    private int bucket(long hash) {
+        return (int) (((hash >>> Integer.SIZE) * (index.length / WAYS)) >>> Integer.SIZE) * WAYS;
+    }
+
+    private long addressAt(int entry) {
+        return (index[entry] >>> TAG_BITS) * GRAIN;
+    }
+
+    private ByteBuffer segment(long address) {
+        return segments[segmentNumber(address)];
+    }
+
+    private int segmentNumber(long address) {
+        return (int) (address / SEGMENT_BYTES % segments.length);
+    }
+
+    private static int offset(long address) {
+        return (int) (address % SEGMENT_BYTES);
+    }
+}

@@ -48,7 +48,9 @@ final class HeadCache {
             return null;
         }
         long address = addressAt(entry);
-        byte[] value = new byte[segment(address).getShort(offset(address) + 2 * Short.BYTES)]; segment(address).get(offset(address) + HEADER + key.length, value); return value;
+        byte[] value = new byte[segment(address).getShort(offset(address) + 2 * Short.BYTES)];
+        segment(address).get(offset(address) + HEADER + key.length, value);
+        return value;
     }
 
     void put(byte[] key, byte[] value) {

@@ -3,11 +3,11 @@ package dev.tallowpay.overload;
 import java.util.Arrays;
 
 /**
- * Keeps the last quarter of a limit for callers and tenants that hold little of it. A heavy user may
+ * Keeps the last third of a limit for callers and tenants that hold little of it. A heavy user may
  * have all the capacity that nobody else wants, and a sixteenth of it whatever the others want.
  */
 final class FairShare {
-    private static final double CONTENDED = 0.75;
+    static final double CONTENDED = 2.0 / 3;
     private static final double GUARANTEED = 1.0 / 16;
 
     /** Work in flight, by hash. A collision can only make a claimant look heavier than it is. */

@@ -20,11 +20,14 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     /** The first window at the floor may still hold calls from before the cut. */
     private static final int PROOF_WINDOWS = 2;
 
+    private static final int CALM_WINDOWS = 20;
+
     private final QueueDelayLimit limit;
     private final double targetNanos;
     private double baseline = Double.NaN;
 
     private int windowsAtFloor;
+    private int windowsUnreached;
 
     private long windowStart;
     private int samples;
@@ -46,6 +49,7 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     @Override
     public void reached() {
         limit.reached();
+        windowsUnreached = 0;
     }
 
     @Override
@@ -72,10 +76,13 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     }
 
     private void learn(double latency) {
+        windowsUnreached = Math.min(CALM_WINDOWS, windowsUnreached + 1);
         // Three standard errors: how far a window's mean strays by the mix of calls alone.
         noise += (3 * Math.sqrt(Math.max(0, squareSum / samples - latency * latency) / samples) - noise) / 4;
         if (latency <= TOLERANCE * baseline + noise + targetNanos) {
-            baseline -= Math.max(0, baseline - latency) / 8;
+            // Upwards only while the limit has long been out of reach, and more slowly than any queue grows.
+            double gain = latency < baseline ? 1.0 / 8 : windowsUnreached >= CALM_WINDOWS ? 1.0 / 32 : 0;
+            baseline += gain * (latency - baseline);
             windowsAtFloor = 0;
         } else if (limit.current() > QueueDelayLimit.FLOOR) {
             windowsAtFloor = 0;

@@ -77,7 +77,9 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         if (queued > targetNanos) {
             windowsOverTarget++;
             if (windowsOverTarget >= STANDING || calmWindows < CALM) {
-                limit = Math.max(FLOOR, Math.min(limit, throughputPerNano * (service + targetNanos)));
+                // Part of the limit stands empty while it is kept for light users, and must survive the cut.
+                double reserve = Math.max(1, Math.min(limit / (throughputPerNano * latency), 1 / FairShare.CONTENDED));
+                limit = Math.max(FLOOR, Math.min(limit, reserve * throughputPerNano * (service + targetNanos)));
                 calmWindows = 0;
             }
             return;
@@ -87,7 +89,8 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         // Near the target, go half of the way: every caller of the bottleneck is growing too.
         double growth = queued < targetNanos / 4 ? 2 : Math.sqrt((service + targetNanos) / latency);
         double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + HICCUP_NANOS));
-        limit = reached ? limit * growth : Math.min(limit * growth, Math.max(ceiling, limit * 0.9));
+        // The added 1 favours small limits, so callers that share a bottleneck drift towards equal parts of it.
+        limit = reached ? limit * growth + 1 : Math.min(limit * growth, Math.max(ceiling, limit * 0.9));
     }
 
     private void startWindow(long now) {

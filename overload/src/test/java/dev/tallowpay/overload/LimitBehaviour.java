@@ -3,6 +3,7 @@ package dev.tallowpay.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +13,8 @@ abstract class LimitBehaviour {
     final Rig rig = new Rig(this::limit, 1);
 
     abstract ConcurrencyLimit limit(Duration target, Clock clock);
+
+    abstract double leastPartOfFairShare();
 
     @Test
     void servesEverythingAgainAfterOverloadWithMixedFastAndSlowCalls() {
@@ -49,6 +52,21 @@ abstract class LimitBehaviour {
         for (double from : new double[] {10, 540}) {
             assertThat(traffic.goodPerSecond(from, from + 60)).isGreaterThan(950);
             assertThat(traffic.p99Millis(from, from + 60)).isLessThan(100);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void noCallerOfASharedBottleneckIsSqueezedOut(long seed) {
+        var seeded = new Rig(this::limit, seed);
+        Backend backend = seeded.backend(1000, 0.01);
+        List<Traffic> callers = seeded.gates(Rig.TARGET).stream()
+                .map(gate -> seeded.send(List.of(gate), backend, t -> 750, Claim.ANONYMOUS))
+                .toList();
+        seeded.time.runUntil(603);
+        for (Traffic caller : callers) {
+            assertThat(caller.goodPerSecond(540, 600)).isGreaterThan(250 * leastPartOfFairShare());
+            assertThat(caller.p99Millis(540, 600)).isLessThan(100);
         }
     }
 

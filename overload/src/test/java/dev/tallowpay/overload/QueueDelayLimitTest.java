@@ -8,6 +8,11 @@ import org.junit.jupiter.api.Test;
 
 class QueueDelayLimitTest extends LimitBehaviour {
     @Override
+    double leastPartOfFairShare() {
+        return 0.8;
+    }
+
+    @Override
     ConcurrencyLimit limit(Duration target, Clock clock) {
         return new QueueDelayLimit(target, clock);
     }

@@ -33,9 +33,13 @@ final class StatusCommand implements Runnable {
     }
 
     private static String details(JsonNode facts) {
-        return facts.propertyStream()
-                .filter(fact -> !IN_COLUMNS.contains(fact.getKey()))
+        String own = facts.propertyStream()
+                .filter(fact -> fact.getValue().isValueNode() && !IN_COLUMNS.contains(fact.getKey()))
                 .map(fact -> fact.getKey() + "=" + fact.getValue().asText())
                 .collect(Collectors.joining(" "));
+        String shedding = facts.path("shedding_per_s").propertyStream()
+                .map(rate -> rate.getKey() + " " + rate.getValue().asLong() + "/s")
+                .collect(Collectors.joining(", "));
+        return shedding.isEmpty() ? own : own + "  SHEDDING " + shedding;
     }
 }

@@ -14,13 +14,13 @@ public final class ApiClient implements AutoCloseable {
     private final HttpClient http;
 
     public ApiClient(Cluster cluster) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(TIMEOUT);
+        this(cluster, HttpClient.Version.HTTP_1_1);
+    }
+
+    ApiClient(Cluster cluster, HttpClient.Version version) {
+        HttpClient.Builder builder = HttpClient.newBuilder().version(version).proxy(HttpClient.Builder.NO_PROXY).connectTimeout(TIMEOUT);
         this.cluster = cluster;
-        this.http = (cluster.topology().tls()
-                        ? builder.sslContext(cluster.clientTls())
-                        : builder.version(HttpClient.Version.HTTP_1_1))
-                .build();
+        this.http = (cluster.topology().tls() ? builder.sslContext(cluster.clientTls()) : builder).build();
     }
 
     /**

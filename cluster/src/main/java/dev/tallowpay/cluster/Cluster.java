@@ -158,9 +158,9 @@ public final class Cluster {
             host.ifPresent(folder::setHost);
             NodeConfigs.write(folder, topology, layout, slots);
             JvmCommand command = new JvmCommand(folder, topology);
-            slots.parallelStream()
+            slots.parallelStream().distinct()
                     .filter(slot -> pid(slot).isEmpty())
-                    .forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
+                    .forEach(slot -> processes.launch(List.of(slot), command.of(slot, launches.apply(slot))));
             Manifest.write(folder, slots(), processes);
             return slots;
         });

@@ -40,18 +40,21 @@ final class Processes {
         }
     }
 
-    void launch(Slot slot, ProcessBuilder command) {
+    /** Launches one process for these slots. Only the training run has more than one slot to a process. */
+    Process launch(List<Slot> slots, ProcessBuilder command) {
         // In a session of its own, a node hears nothing of the terminal's Ctrl-C or hang-up.
         command.command().addFirst("setsid");
         command.directory(folder.dir().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(folder.log(slot).toFile()))
+                        ProcessBuilder.Redirect.appendTo(folder.log(slots.getFirst()).toFile()))
                 .redirectErrorStream(true);
         try {
-            ProcessId.of(command.start().pid()).ifPresent(id -> folder.write(pidFile(slot), id.format()));
+            Process process = command.start();
+ProcessId.of(process.pid()).ifPresent(id -> slots.forEach(slot -> folder.write(pidFile(slot), id.format())));
+return process;
         } catch (IOException e) {
-            throw new ClusterException("cannot launch " + slot.name(), e);
+            throw new ClusterException("cannot launch " + slots.getFirst().name(), e);
         }
     }
 

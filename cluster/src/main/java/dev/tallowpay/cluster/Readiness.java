@@ -45,7 +45,7 @@ final class Readiness {
      * Looks up a key on every shard, through each of this machine's gateways or else another machine's. The look-up
      * takes a checkout's path, only a leader with a majority answers it, and it leaves nothing behind.
      */
-    void awaitShards() {
+    private void awaitShards() {
         List<Slot> local =
                 nodes.stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
         List<Slot> gateways = local.isEmpty() ? cluster.slots(Tier.GATEWAY).subList(0, 1) : local;

@@ -1,5 +1,7 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.rpc.CoordinatedPolicy;
+import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -11,12 +13,12 @@ import java.nio.file.Path;
 /** The parts of a node that the harness replaces, from a main class of its own. The defaults are the product. */
 public interface Assembly {
     default Policy policy() {
-        throw new UnsupportedOperationException();
+        return new CoordinatedPolicy();
     }
 
     /** Called on a gateway's loop. */
     default Edge edge(Node node, byte[] secret) {
-        throw new UnsupportedOperationException();
+        return new CoordinatedEdge(node, secret);
     }
 
     default WorkObserver observer(Peer self) {

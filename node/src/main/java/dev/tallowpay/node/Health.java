@@ -1,0 +1,58 @@
+package dev.tallowpay.node;
+
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Role;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a node says of itself. Readiness never depends on a dependency or on load: a supervisor that restarted nodes
+ * for those would turn a stall elsewhere into a cold start here.
+ */
+final class Health {
+    private final Node node;
+    private final Role role;
+    private final Shedding shedding;
+    private boolean draining;
+
+    Health(Node node, Role role) {
+        this.node = node;
+        this.role = role;
+        this.shedding = new Shedding(node.metrics(), node.loop().nanos());
+        node.loop().every(Shedding.PERIOD, () -> shedding.mark(node.loop().nanos()));
+        ProcessMetrics.register(node.metrics());
+        GaugeWithCallback.builder()
+                .name("tallowpay_node_ready")
+                .help("1 if this node has started and is not draining.")
+                .labelNames("tier", "node")
+                .callback(out -> out.call(ready() ? 1 : 0, node.self().tier().label(), node.self().name()))
+                .register(node.metrics());
+    }
+
+    void beginDraining() {
+        draining = true;
+    }
+
+    boolean ready() {
+        return !draining && role.ready();
+    }
+
+    String state() {
+        if (draining) {
+            return "draining";
+        }
+        return role.ready() ? "ready" : "starting";
+    }
+
+    Map<String, Object> status() {
+        Map<String, Object> facts = new LinkedHashMap<>();
+        facts.put("name", node.self().name());
+        facts.put("pid", ProcessHandle.current().pid());
+        facts.put("state", state());
+        new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
+        facts.put("shedding_per_s", shedding.perSecond(node.loop().nanos()));
+        return facts;
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tallowpay.node;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.DoubleSupplier;
+
+/** The process's CPU and memory under their usual names, without the start-up time and memory that JMX costs. */
+final class ProcessMetrics {
+    private ProcessMetrics() {}
+
+    static void register(PrometheusRegistry registry) {
+        Runtime runtime = Runtime.getRuntime();
+        CounterWithCallback.builder()
+                .name("process_cpu_seconds_total")
+                .help("User and system CPU time.")
+                .callback(out -> ProcessHandle.current().info().totalCpuDuration().ifPresent(cpu -> out.call(cpu.toNanos() / 1e9)))
+                .register(registry);
+        gauge(registry, "process_resident_memory_bytes", "Resident memory, shared pages included.", ProcessMetrics::residentBytes);
+        gauge(registry, "tallowpay_heap_used_bytes", "Heap in use, garbage included.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
+        gauge(registry, "tallowpay_heap_limit_bytes", "The most heap that this node may use.", () -> (double) runtime.maxMemory());
+    }
+
+    private static void gauge(PrometheusRegistry registry, String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder().name(name).help(help).callback(out -> out.call(value.getAsDouble())).register(registry);
+    }
+
+    private static double residentBytes() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith("VmRSS:"))
+                    .mapToDouble(line -> 1024 * Double.parseDouble(line.replaceAll("\\D", "")))
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

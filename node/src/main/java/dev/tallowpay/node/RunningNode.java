@@ -1,0 +1,97 @@
+package dev.tallowpay.node;
+
+import dev.tallowpay.gateway.GatewayRole;
+import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.pricing.PricingRole;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.StoreRole;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Puts a node together from its configuration: the links, its tier's code, and the admin port. */
+final class RunningNode {
+    /** A little over the longest deadline that a call in flight can have. */
+    private static final Duration DRAIN_LIMIT = Duration.ofSeconds(32);
+
+    private static final Logger LOG = System.getLogger(RunningNode.class.getName());
+
+    private final RpcNode rpc;
+    private final Role role;
+    private final Health health;
+    private final CallsInFlight calls;
+
+    private RunningNode(RpcNode rpc, Role role, Health health, CallsInFlight calls) {
+        this.rpc = rpc;
+        this.role = role;
+        this.health = health;
+        this.calls = calls;
+    }
+
+    static RunningNode start(NodeConfig config, Assembly assembly) throws IOException {
+        Roster roster = RosterFile.read(config.roster());
+        Peer self = roster.tier(config.tier()).get(config.index());
+        byte[] secret = Files.readAllBytes(config.linkSecret());
+        NodeConfig.Tls tls = config.tls();
+        Function<Node, Role> tier = tierCode(config, self, secret, assembly);
+
+        // The link port is bound first: a second process for the same slot must fail before it touches any data.
+        CallsInFlight calls = new CallsInFlight(assembly.policy());
+        RpcSettings settings = new RpcSettings(self, roster, secret, tls == null ? null : TlsContexts.links(tls), config.retryShare(), config.turnPause());
+        RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
+
+        Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop()).join();
+        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role), rpc.loop()).join();
+        InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
+        AdminPort.open(rpc, health, new InetSocketAddress(admin, config.adminPort()));
+        LOG.log(Level.INFO, "started as pid " + ProcessHandle.current().pid());
+        return new RunningNode(rpc, role, health, calls);
+    }
+
+    /** Reads the files that the tier needs here, and leaves only its start for the loop. */
+    private static Function<Node, Role> tierCode(NodeConfig config, Peer self, byte[] secret, Assembly assembly) throws IOException {
+        return switch (config.tier()) {
+            case GATEWAY -> {
+                NodeConfig.Tls tls = config.tls();
+                GatewaySettings settings = new GatewaySettings(
+                        new InetSocketAddress(self.address().getAddress(), config.httpPort()),
+                        Files.readAllBytes(config.tokenKey()),
+                        tls == null ? null : TlsContexts.gateway(tls));
+                yield node -> GatewayRole.start(node, settings, assembly.edge(node, secret));
+            }
+            case PRICING -> PricingRole::start;
+            case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());
+            case STORE -> node -> StoreRole.start(node, assembly.store(config.dataDir()));
+        };
+    }
+
+    /** Turns callers away to other nodes, answers every call that has arrived, and ends the loop. Blocks until then. */
+    void drainAndStop() {
+        LOG.log(Level.INFO, "draining");
+        CompletableFuture<Boolean> drained = new CompletableFuture<>();
+        rpc.loop().execute(() -> {
+            health.beginDraining();
+            role.stop(() -> calls.whenQuiet(rpc.loop(), () -> drained.complete(true)));
+        });
+        if (drained.completeOnTimeout(false, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS).join()) {
+            rpc.close();
+            LOG.log(Level.INFO, "stopped");
+        } else {
+            LOG.log(Level.WARNING, "stopped before draining had finished");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tallowpay.node;
+
+import dev.tallowpay.rpc.LinkTls;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProtocols;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import java.io.File;
+import javax.net.ssl.SSLException;
+
+/** TLS for the links between nodes, and for a gateway's public port. */
+final class TlsContexts {
+    private TlsContexts() {}
+
+    /** Both ends must hold a certificate from the cluster's own authority; no other authority is trusted. */
+    static LinkTls links(NodeConfig.Tls tls) throws SSLException {
+        File certificate = tls.link().certificate().toFile();
+        File key = tls.link().key().toFile();
+        File authority = tls.authority().toFile();
+        return new LinkTls(
+                SslContextBuilder.forClient()
+                        .keyManager(certificate, key)
+                        .trustManager(authority)
+                        // All nodes share one certificate, so a host name would tell nothing more.
+                        .endpointIdentificationAlgorithm(null)
+                        .protocols(SslProtocols.TLS_v1_3)
+                        .build(),
+                SslContextBuilder.forServer(certificate, key).trustManager(authority).clientAuth(ClientAuth.REQUIRE).protocols(SslProtocols.TLS_v1_3).build());
+    }
+
+    static SslContext gateway(NodeConfig.Tls tls) throws SSLException {
+        return SslContextBuilder.forServer(tls.gateway().certificate().toFile(), tls.gateway().key().toFile())
+                .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
+                .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        Protocol.ALPN,
+                        SelectorFailureBehavior.NO_ADVERTISE,
+                        SelectedListenerFailureBehavior.ACCEPT,
+                        ApplicationProtocolNames.HTTP_2,
+                        ApplicationProtocolNames.HTTP_1_1))
+                .build();
+    }
+}

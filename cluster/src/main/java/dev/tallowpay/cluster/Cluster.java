@@ -49,9 +49,7 @@ public final class Cluster {
         if (!folder.initialised()) {
             throw new InputException(dir + " holds no cluster; make one with 'up' or 'init'");
         }
-        Topology topology = folder.topology();
-        Setup.checkShards(folder, topology);
-        return new Cluster(folder, topology, slot -> Launch.PRODUCTION, folder.host());
+        return new Cluster(folder, folder.topology(), slot -> Launch.PRODUCTION, folder.host());
     }
 
     /** The same cluster, with nodes launched as the function says each time one is started. */
@@ -147,7 +145,8 @@ public final class Cluster {
 
     /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
     public void start(Collection<Slot> slots) {
-        List<Slot> local = localSlots();
+        Setup.checkShards(folder, topology);
+List<Slot> local = localSlots();
         for (Slot slot : slots) {
             if (!local.contains(slot)) {
                 throw new InputException(

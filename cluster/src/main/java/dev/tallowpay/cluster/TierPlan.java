@@ -13,8 +13,7 @@ import java.util.List;
  * @param cpus the CPUs that the tier's nodes are confined to, or empty for all
  */
 public record TierPlan(int nodes, int spare, int heapMib, double retryShare, Duration turnPause, List<Integer> cpus) {
-    /** One retry in six first attempts keeps a tier under 1.2 times organic traffic, with room for bursts. */
-    public static final double MAX_RETRY_SHARE = 1.0 / 6;
+    
 
     public int slots() {
         return nodes + spare;

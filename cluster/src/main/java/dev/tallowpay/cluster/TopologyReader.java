@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.cluster.yaml.Yaml;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
@@ -31,6 +32,7 @@ final class TopologyReader {
     private static final int MAX_NODES = 2_000;
     private static final long MAX_OPENING_CREDIT = 1_000_000_000_000L;
     private static final int DEFAULT_HEAP_MIB = 512;
+    private static final Duration DEFAULT_TURN_PAUSE = Duration.ofNanos(500_000);
     private static final Duration MAX_TURN_PAUSE = Duration.ofMillis(20);
     private static final Pattern CPU_RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
     private static final Pattern DNS_NAME =
@@ -108,7 +110,7 @@ final class TopologyReader {
     private static TierPlan tierPlan(Tier tier, YamlValue value, int cores) {
         if (!value.isMap()) {
             return new TierPlan(
-                    nodes(tier, value), 0, DEFAULT_HEAP_MIB, TierPlan.MAX_RETRY_SHARE, Duration.ZERO, List.of());
+                    nodes(tier, value), 0, DEFAULT_HEAP_MIB, RetryBudget.MAX_SHARE, DEFAULT_TURN_PAUSE, List.of());
         }
         YamlMap plan = value.asMap("nodes", "nodes_per_core", "spare", "heap_mib", "retry_share", "turn_pause", "cpus");
         if (plan.has("nodes") == plan.has("nodes_per_core")) {
@@ -123,8 +125,8 @@ final class TopologyReader {
                         .orElseGet(() -> nodes(tier, plan.required("nodes"))),
                 plan.optional("spare").map(spare -> spare.asInt(0, MAX_NODES)).orElse(0),
                 plan.optional("heap_mib").map(heap -> heap.asInt(32, 31_000)).orElse(DEFAULT_HEAP_MIB),
-                plan.optional("retry_share").map(TopologyReader::retryShare).orElse(TierPlan.MAX_RETRY_SHARE),
-                plan.optional("turn_pause").map(TopologyReader::turnPause).orElse(Duration.ZERO),
+                plan.optional("retry_share").map(TopologyReader::retryShare).orElse(RetryBudget.MAX_SHARE),
+                plan.optional("turn_pause").map(TopologyReader::turnPause).orElse(DEFAULT_TURN_PAUSE),
                 plan.optional("cpus").map(TopologyReader::cpus).orElse(List.of()));
     }
 
@@ -143,7 +145,7 @@ final class TopologyReader {
 
     private static double retryShare(YamlValue value) {
         double share = value.asDouble(0, 1);
-        if (share > TierPlan.MAX_RETRY_SHARE) {
+        if (share > RetryBudget.MAX_SHARE) {
             throw value.error("may be at most 1/6 (0.166), or attempts could pass 1.2 times organic traffic");
         }
         return share;
@@ -182,7 +184,10 @@ final class TopologyReader {
         if (hosts.stream().map(Host::isLoopback).distinct().count() > 1) {
             throw value.error("other machines cannot reach a loopback address; use loopback for all hosts or for none");
         }
-        return List.copyOf(hosts);
+        if (hosts.stream().filter(host -> host.tiers().contains(Tier.STORE)).count() == 2) {
+ throw value.error("two hosts take the store tier, so one would hold a group's majority; use one, or three or more");
+}
+return List.copyOf(hosts);
     }
 
     private static Host host(String name, YamlValue value) {

@@ -17,8 +17,8 @@ public interface Assembly {
     }
 
     /** Called on a gateway's loop. */
-    default Edge edge(Node node, byte[] secret) {
-        return new CoordinatedEdge(node, secret);
+    default Edge edge(Node node, double retryShare) {
+        return new CoordinatedEdge(node, retryShare);
     }
 
     default WorkObserver observer(Peer self) {

@@ -20,7 +20,7 @@ final class Health {
     Health(Node node, Role role) {
         this.node = node;
         this.role = role;
-        this.shedding = new Shedding(node.metrics(), node.loop().nanos());
+        this.shedding = new Shedding(node.self().tier(),node.metrics(), node.loop().nanos());
         node.loop().every(Shedding.PERIOD, () -> shedding.mark(node.loop().nanos()));
         ProcessMetrics.register(node.metrics());
         GaugeWithCallback.builder()

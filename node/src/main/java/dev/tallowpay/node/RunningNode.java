@@ -47,7 +47,7 @@ final class RunningNode {
         Peer self = roster.tier(config.tier()).get(config.index());
         byte[] secret = Files.readAllBytes(config.linkSecret());
         NodeConfig.Tls tls = config.tls();
-        Function<Node, Role> tier = tierCode(config, self, secret, assembly);
+        Function<Node, Role> tier = tierCode(config, self, assembly);
 
         // The link port is bound first: a second process for the same slot must fail before it touches any data.
         CallsInFlight calls = new CallsInFlight(assembly.policy());
@@ -63,7 +63,7 @@ final class RunningNode {
     }
 
     /** Reads the files that the tier needs here, and leaves only its start for the loop. */
-    private static Function<Node, Role> tierCode(NodeConfig config, Peer self, byte[] secret, Assembly assembly) throws IOException {
+    private static Function<Node, Role> tierCode(NodeConfig config, Peer self, Assembly assembly) throws IOException {
         return switch (config.tier()) {
             case GATEWAY -> {
                 NodeConfig.Tls tls = config.tls();
@@ -71,7 +71,7 @@ final class RunningNode {
                         new InetSocketAddress(self.address().getAddress(), config.httpPort()),
                         Files.readAllBytes(config.tokenKey()),
                         tls == null ? null : TlsContexts.gateway(tls));
-                yield node -> GatewayRole.start(node, settings, assembly.edge(node, secret));
+                yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare()));
             }
             case PRICING -> PricingRole::start;
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());

@@ -1,5 +1,6 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.rpc.Tier;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -14,15 +15,20 @@ import java.util.TreeMap;
 final class Shedding {
     static final Duration PERIOD = Duration.ofSeconds(5);
 
-    private static final Set<String> COUNTERS = Set.of("tallowpay_calls_unanswered");
+    /** A gateway's own counter already covers its calls that failed. */
+    private static final Set<String> AT_GATEWAY = Set.of("tallowpay_edge_unanswered");
+
+    private static final Set<String> BEHIND_GATEWAY = Set.of("tallowpay_calls_shed", "tallowpay_calls_unanswered");
 
     private record Reading(long nanos, Map<String, Double> totals) {}
 
     private final PrometheusRegistry metrics;
-    private Reading older;
+    private final Set<String> counters;
+private Reading older;
     private Reading newer;
 
-    Shedding(PrometheusRegistry metrics, long now) {
+    Shedding(Tier tier, PrometheusRegistry metrics, long now) {
+this.counters = tier == Tier.GATEWAY ? AT_GATEWAY : BEHIND_GATEWAY;
         this.metrics = metrics;
         older = new Reading(now, Map.of());
         newer = older;
@@ -34,7 +40,7 @@ final class Shedding {
         newer = new Reading(now, totals());
     }
 
-    /** Rates over the last one to two periods, rounded up, by names such as {@code checkout:stalled}. */
+    /** Rates over the last one to two periods, rounded up, by names such as {@code checkout>ledger:stalled}. */
     Map<String, Long> perSecond(long now) {
         double seconds = Math.max(1, (now - older.nanos()) / 1e9);
         Map<String, Long> rates = new TreeMap<>();
@@ -49,7 +55,7 @@ final class Shedding {
 
     private Map<String, Double> totals() {
         Map<String, Double> totals = new TreeMap<>();
-        for (MetricSnapshot metric : metrics.scrape(COUNTERS::contains)) {
+        for (MetricSnapshot metric : metrics.scrape(counters::contains)) {
             if (metric instanceof CounterSnapshot counter) {
                 counter.getDataPoints().forEach(point -> totals.merge(reason(point.getLabels()), point.getValue(), Double::sum));
             }
@@ -58,6 +64,7 @@ final class Shedding {
     }
 
     private static String reason(Labels labels) {
-        return Objects.requireNonNullElse(labels.get("flow"), "any") + ":" + labels.get("cause");
+        String dependency = labels.get("to");
+return labels.get("flow") + (dependency == null ? "" : ">" + dependency) + ":" + labels.get("cause");
     }
 }

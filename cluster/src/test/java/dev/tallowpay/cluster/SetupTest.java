@@ -1,0 +1,94 @@
+package dev.tallowpay.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SetupTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void secretsAreRandomPrivateAndKept() throws IOException {
+        Cluster first = Cluster.init(dir.resolve("a"), onHost("192.0.2.1"));
+        byte[] key = first.tokenKey();
+
+        assertThat(Cluster.init(dir.resolve("b"), Topology.load("tiny")).tokenKey()).isNotEqualTo(key);
+        assertThat(Cluster.init(dir.resolve("a"), onHost("192.0.2.1")).tokenKey()).isEqualTo(key);
+        for (String secret : List.of("token.key", "link.key", "tls/ca.key", "tls/node.key", "tls/gateway.key")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(first.dir().resolve(secret)))).isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void aHostThatMovesGetsANewCertificateFromTheSameAuthority() throws IOException, GeneralSecurityException {
+        Path gateway = dir.resolve("d/tls/gateway.pem");
+        X509Certificate authority = certificate(Cluster.init(dir.resolve("d"), onHost("192.0.2.1")).authorityFile());
+        X509Certificate before = certificate(gateway);
+
+        Cluster.init(dir.resolve("d"), onHost("192.0.2.1"));
+        assertThat(certificate(gateway)).isEqualTo(before);
+
+        Cluster.init(dir.resolve("d"), onHost("pay.example"));
+        assertThat(certificate(gateway).getSubjectAlternativeNames()).containsExactly(List.of(2, "pay.example"));
+        certificate(gateway).verify(authority.getPublicKey());
+    }
+
+    @Test
+    void statelessTiersMayGrowButShardsMayNot() throws IOException {
+        Topology tiny = Topology.load("tiny");
+        Cluster.init(dir, tiny);
+
+        assertThat(Cluster.init(dir, tiny.withTier(Tier.LEDGER, tiny.tier(Tier.LEDGER).withNodes(5, 0))).slots(Tier.LEDGER)).hasSize(5);
+        assertThatThrownBy(() -> Cluster.init(dir, Topology.load("small"))).isInstanceOf(InputException.class).hasMessageContaining("cannot be moved to 2");
+
+        Files.writeString(dir.resolve("topology.yaml"), TopologyWriter.write(Topology.load("small")));
+        assertThatThrownBy(() -> Cluster.open(dir).up()).isInstanceOf(InputException.class).hasMessageContaining("cannot be moved to 2");
+    }
+
+    @Test
+    void aStrangerWithARecycledPidIsLeftAlone() throws IOException {
+        Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
+        Slot slot = cluster.slot("store-0");
+        Path pidFile = dir.resolve("run/store-0.pid");
+        Process stranger = new ProcessBuilder("sleep", "600").start();
+        try {
+            ProcessId real = ProcessId.of(stranger.pid()).orElseThrow();
+            Files.writeString(pidFile, new ProcessId(real.pid(), real.birth() + "0").format());
+
+            assertThat(cluster.pid(slot)).isEmpty();
+            cluster.down();
+            cluster.kill(List.of(slot));
+            assertThat(real.alive()).isTrue();
+
+            Files.writeString(pidFile, real.format());
+            cluster.down();
+            assertThat(real.alive()).isFalse();
+        } finally {
+            stranger.destroyForcibly();
+        }
+    }
+
+    private Topology onHost(String address) throws IOException {
+        String text = "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {a: " + address + "}}";
+        return Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString());
+    }
+
+    private static X509Certificate certificate(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        }
+    }
+}

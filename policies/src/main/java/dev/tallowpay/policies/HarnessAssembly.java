@@ -49,11 +49,11 @@ final class HarnessAssembly implements Assembly {
     }
 
     @Override
-    public Edge edge(Node node, byte[] secret) {
+    public Edge edge(Node node, double retryShare) {
         if (settings.policy().isRival()) {
             return new OpenEdge(node);
         }
-        Edge product = Assembly.super.edge(node, secret);
+        Edge product = Assembly.super.edge(node, retryShare);
         return switch (settings.policy()) {
             case BROKEN_TIMEOUT_REFUSED -> BrokenEdges.callingTimeoutsRefused(product);
             case BROKEN_SLOW_BREAKER -> BrokenEdges.withSlowBreaker(product, node.loop());

@@ -37,7 +37,8 @@ final class StatusCommand implements Runnable {
                 .filter(fact -> fact.getValue().isValueNode() && !IN_COLUMNS.contains(fact.getKey()))
                 .map(fact -> fact.getKey() + "=" + fact.getValue().asText())
                 .collect(Collectors.joining(" "));
-        String shedding = facts.path("shedding_per_s").propertyStream()
+        String shedding = facts.path("shedding_per_s")
+                .propertyStream()
                 .map(rate -> rate.getKey() + " " + rate.getValue().asLong() + "/s")
                 .collect(Collectors.joining(", "));
         return shedding.isEmpty() ? own : own + "  SHEDDING " + shedding;

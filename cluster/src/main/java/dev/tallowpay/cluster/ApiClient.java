@@ -18,7 +18,10 @@ public final class ApiClient implements AutoCloseable {
     }
 
     ApiClient(Cluster cluster, HttpClient.Version version) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(version).proxy(HttpClient.Builder.NO_PROXY).connectTimeout(TIMEOUT);
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(version)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(TIMEOUT);
         this.cluster = cluster;
         this.http = (cluster.topology().tls() ? builder.sslContext(cluster.clientTls()) : builder).build();
     }

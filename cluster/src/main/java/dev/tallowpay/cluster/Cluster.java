@@ -146,7 +146,7 @@ public final class Cluster {
     /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
     public void start(Collection<Slot> slots) {
         Setup.checkShards(folder, topology);
-List<Slot> local = localSlots();
+        List<Slot> local = localSlots();
         for (Slot slot : slots) {
             if (!local.contains(slot)) {
                 throw new InputException(
@@ -156,8 +156,10 @@ List<Slot> local = localSlots();
         folder.locked(() -> {
             host.ifPresent(folder::setHost);
             NodeConfigs.write(folder, topology, layout, slots);
+            processes.awaitDying(slots);
             JvmCommand command = new JvmCommand(folder, topology);
-            slots.parallelStream().distinct()
+            slots.parallelStream()
+                    .distinct()
                     .filter(slot -> pid(slot).isEmpty())
                     .forEach(slot -> processes.launch(List.of(slot), command.of(slot, launches.apply(slot))));
             Manifest.write(folder, slots(), processes);

@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,24 +16,21 @@ import java.util.Optional;
 record ProcessId(long pid, String birth) {
     // Fields of /proc/PID/stat, counted from the one after the command name.
     private static final int STATE = 0;
+    private static final int FLAGS = 6;
     private static final int THREADS = 17;
     private static final int START_TICK = 19;
+    private static final int PENDING_SIGNALS = 28;
+
+    private static final long EXITING_FLAG = 4;
+    private static final long SIGKILL_BIT = 1 << 8;
 
     /** The process that has this pid now, unless it has ended and only waits for its parent to notice. */
     static Optional<ProcessId> of(long pid) {
-        try {
-            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-            // A zombie's ports and file locks are held until its last thread has gone.
-            if (fields[STATE].equals("Z") && Integer.parseInt(fields[THREADS]) <= 1) {
-                return Optional.empty();
-            }
-            String boot = Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
-                    .getFirst();
-            return Optional.of(new ProcessId(pid, boot + "/" + fields[START_TICK]));
-        } catch (IOException noSuchProcess) {
-            return Optional.empty();
-        }
+        // A zombie's ports and file locks are held until its last thread has gone.
+        return stat(pid)
+                .filter(fields -> !fields[STATE].equals("Z") || Integer.parseInt(fields[THREADS]) > 1)
+                .flatMap(fields -> read("/proc/sys/kernel/random/boot_id")
+                        .map(boot -> new ProcessId(pid, boot.strip() + "/" + fields[START_TICK])));
     }
 
     static Optional<ProcessId> parse(String text) {
@@ -53,5 +51,27 @@ record ProcessId(long pid, String birth) {
     /** A handle is bound to the process that it was made for, so checking after making it leaves no gap. */
     Optional<ProcessHandle> handle() {
         return ProcessHandle.of(pid).filter(handle -> alive());
+    }
+
+    /** Whether it has been killed, and the kernel has not yet finished with it. */
+    boolean dying() {
+        return stat(pid)
+                .filter(fields -> (Long.parseLong(fields[FLAGS]) & EXITING_FLAG) != 0
+                        || (Long.parseLong(fields[PENDING_SIGNALS]) & SIGKILL_BIT) != 0)
+                .isPresent();
+    }
+
+    private static Optional<String[]> stat(long pid) {
+        return read("/proc/" + pid + "/stat")
+                .filter(line -> !line.isEmpty())
+                .map(line -> line.substring(line.lastIndexOf(')') + 2).split(" ", -1));
+    }
+
+    private static Optional<String> read(String file) {
+        try (InputStream in = Files.newInputStream(Path.of(file))) {
+            return Optional.of(new String(in.readNBytes(4096), ISO_8859_1));
+        } catch (IOException noSuchProcess) {
+            return Optional.empty();
+        }
     }
 }

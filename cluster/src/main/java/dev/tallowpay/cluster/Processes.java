@@ -46,16 +46,22 @@ final class Processes {
         command.command().addFirst("setsid");
         command.directory(folder.dir().toFile())
                 .redirectInput(new File("/dev/null"))
-                .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(folder.log(slots.getFirst()).toFile()))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folder.log(slots.getFirst()).toFile()))
                 .redirectErrorStream(true);
         try {
             Process process = command.start();
-ProcessId.of(process.pid()).ifPresent(id -> slots.forEach(slot -> folder.write(pidFile(slot), id.format())));
-return process;
+            ProcessId.of(process.pid())
+                    .ifPresent(id -> slots.forEach(slot -> folder.write(pidFile(slot), id.format())));
+            return process;
         } catch (IOException e) {
             throw new ClusterException("cannot launch " + slots.getFirst().name(), e);
         }
+    }
+
+    /** Waits for processes that someone has just killed, so that their slots are seen to be free. */
+    void awaitDying(Collection<Slot> slots) {
+        awaitExit(running(slots).stream().filter(ProcessId::dying).toList(), KILL_LIMIT);
     }
 
     void terminate(Collection<Slot> slots) {

@@ -13,7 +13,6 @@ import java.util.List;
  * @param cpus the CPUs that the tier's nodes are confined to, or empty for all
  */
 public record TierPlan(int nodes, int spare, int heapMib, double retryShare, Duration turnPause, List<Integer> cpus) {
-    
 
     public int slots() {
         return nodes + spare;

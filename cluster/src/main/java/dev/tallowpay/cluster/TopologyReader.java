@@ -1,10 +1,10 @@
 package dev.tallowpay.cluster;
 
-import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.cluster.yaml.Yaml;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -185,9 +185,10 @@ final class TopologyReader {
             throw value.error("other machines cannot reach a loopback address; use loopback for all hosts or for none");
         }
         if (hosts.stream().filter(host -> host.tiers().contains(Tier.STORE)).count() == 2) {
- throw value.error("two hosts take the store tier, so one would hold a group's majority; use one, or three or more");
-}
-return List.copyOf(hosts);
+            throw value.error(
+                    "two hosts take the store tier, so one would hold a group's majority; use one, or three or more");
+        }
+        return List.copyOf(hosts);
     }
 
     private static Host host(String name, YamlValue value) {

@@ -1,9 +1,9 @@
 package dev.tallowpay.cluster;
 
-import java.net.Proxy;
 import dev.tallowpay.node.AllInOne;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.net.Proxy;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +35,8 @@ public final class Training {
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             try (Stream<Path> files = Files.walk(dir)) {
-                files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+                files.sorted(Comparator.reverseOrder())
+                        .forEach(file -> file.toFile().delete());
             }
         }
     }
@@ -45,9 +46,13 @@ public final class Training {
         Topology topology = cluster.topology();
         List<Slot> slots = cluster.slots();
         NodeConfigs.write(folder, topology, new Layout(topology, folder.basePort()), slots);
-        Launch launch = new Launch(AllInOne.class.getName(), List.of("-XX:AOTCacheOutput=" + cache), Map.of(), List.of());
+        Launch launch =
+                new Launch(AllInOne.class.getName(), List.of("-XX:AOTCacheOutput=" + cache), Map.of(), List.of());
         ProcessBuilder command = new JvmCommand(folder, topology).of(slots.getFirst(), launch);
-        slots.stream().skip(1).forEach(slot -> command.command().add(NodeConfigs.file(folder, slot).toString()));
+        slots.stream()
+                .skip(1)
+                .forEach(slot ->
+                        command.command().add(NodeConfigs.file(folder, slot).toString()));
         Process jvm = new Processes(folder).launch(slots, command);
         Runtime.getRuntime().addShutdownHook(new Thread(jvm::destroyForcibly));
 
@@ -59,12 +64,19 @@ public final class Training {
                 }
             }
         }
-        slots.getFirst().adminUrl().resolve("/metrics").toURL().openConnection(Proxy.NO_PROXY).getInputStream().close();
+        slots.getFirst()
+                .adminUrl()
+                .resolve("/metrics")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()
+                .close();
 
         // The JVM writes the cache as it exits.
         jvm.destroy();
         if (!jvm.waitFor(LIMIT) || !Files.exists(cache)) {
-            throw new ClusterException("the training run made no cache:\n" + Files.readString(folder.log(slots.getFirst())));
+            throw new ClusterException(
+                    "the training run made no cache:\n" + Files.readString(folder.log(slots.getFirst())));
         }
     }
 
@@ -83,7 +95,13 @@ public final class Training {
                 new Step("merchant:m", "GET /v1/orders", ""),
                 new Step("merchant:m", "GET /v1/events", ""));
         for (Step step : steps) {
-            api.send(gateway, step.subject(), step.request(), step.body(), "Idempotency-Key", round + "-" + steps.indexOf(step));
+            api.send(
+                    gateway,
+                    step.subject(),
+                    step.request(),
+                    step.body(),
+                    "Idempotency-Key",
+                    round + "-" + steps.indexOf(step));
         }
     }
 }

@@ -13,10 +13,15 @@ class PortsTest {
     @Test
     void findersThatWantTheSamePortsNeverOverlap() {
         try (Ports.Lease first = Ports.lease(100, 0)) {
-            List<Ports.Lease> others = IntStream.range(0, 8).parallel().mapToObj(n -> Ports.lease(100, first.basePort())).toList();
+            List<Ports.Lease> others = IntStream.range(0, 8)
+                    .parallel()
+                    .mapToObj(n -> Ports.lease(100, first.basePort()))
+                    .toList();
             others.forEach(Ports.Lease::close);
 
-            assertThat(IntStream.concat(IntStream.of(first.basePort()), others.stream().mapToInt(Ports.Lease::basePort))
+            assertThat(IntStream.concat(
+                                    IntStream.of(first.basePort()),
+                                    others.stream().mapToInt(Ports.Lease::basePort))
                             .flatMap(base -> IntStream.range(base, base + 100)))
                     .doesNotHaveDuplicates();
         }
@@ -33,7 +38,8 @@ class PortsTest {
         }
         try (ServerSocket squatter = new ServerSocket(base + 7, 1, InetAddress.getLoopbackAddress());
                 Ports.Lease moved = Ports.lease(10, base)) {
-            assertThat(IntStream.range(moved.basePort(), moved.basePort() + 10)).doesNotContain(squatter.getLocalPort());
+            assertThat(IntStream.range(moved.basePort(), moved.basePort() + 10))
+                    .doesNotContain(squatter.getLocalPort());
         }
     }
 }

@@ -25,17 +25,22 @@ class SetupTest {
         Cluster first = Cluster.init(dir.resolve("a"), onHost("192.0.2.1"));
         byte[] key = first.tokenKey();
 
-        assertThat(Cluster.init(dir.resolve("b"), Topology.load("tiny")).tokenKey()).isNotEqualTo(key);
-        assertThat(Cluster.init(dir.resolve("a"), onHost("192.0.2.1")).tokenKey()).isEqualTo(key);
+        assertThat(Cluster.init(dir.resolve("b"), Topology.load("tiny")).tokenKey())
+                .isNotEqualTo(key);
+        assertThat(Cluster.init(dir.resolve("a"), onHost("192.0.2.1")).tokenKey())
+                .isEqualTo(key);
         for (String secret : List.of("token.key", "link.key", "tls/ca.key", "tls/node.key", "tls/gateway.key")) {
-            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(first.dir().resolve(secret)))).isEqualTo("rw-------");
+            assertThat(PosixFilePermissions.toString(
+                            Files.getPosixFilePermissions(first.dir().resolve(secret))))
+                    .isEqualTo("rw-------");
         }
     }
 
     @Test
     void aHostThatMovesGetsANewCertificateFromTheSameAuthority() throws IOException, GeneralSecurityException {
         Path gateway = dir.resolve("d/tls/gateway.pem");
-        X509Certificate authority = certificate(Cluster.init(dir.resolve("d"), onHost("192.0.2.1")).authorityFile());
+        X509Certificate authority =
+                certificate(Cluster.init(dir.resolve("d"), onHost("192.0.2.1")).authorityFile());
         X509Certificate before = certificate(gateway);
 
         Cluster.init(dir.resolve("d"), onHost("192.0.2.1"));
@@ -51,11 +56,20 @@ class SetupTest {
         Topology tiny = Topology.load("tiny");
         Cluster.init(dir, tiny);
 
-        assertThat(Cluster.init(dir, tiny.withTier(Tier.LEDGER, tiny.tier(Tier.LEDGER).withNodes(5, 0))).slots(Tier.LEDGER)).hasSize(5);
-        assertThatThrownBy(() -> Cluster.init(dir, Topology.load("small"))).isInstanceOf(InputException.class).hasMessageContaining("cannot be moved to 2");
+        assertThat(Cluster.init(
+                                dir,
+                                tiny.withTier(
+                                        Tier.LEDGER, tiny.tier(Tier.LEDGER).withNodes(5, 0)))
+                        .slots(Tier.LEDGER))
+                .hasSize(5);
+        assertThatThrownBy(() -> Cluster.init(dir, Topology.load("small")))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("cannot be moved to 2");
 
         Files.writeString(dir.resolve("topology.yaml"), TopologyWriter.write(Topology.load("small")));
-        assertThatThrownBy(() -> Cluster.open(dir).up()).isInstanceOf(InputException.class).hasMessageContaining("cannot be moved to 2");
+        assertThatThrownBy(() -> Cluster.open(dir).up())
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("cannot be moved to 2");
     }
 
     @Test

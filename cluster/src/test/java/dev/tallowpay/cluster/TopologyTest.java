@@ -33,11 +33,18 @@ class TopologyTest {
     Path dir;
 
     @ParameterizedTest
-    @CsvSource({"tiny, 32, 1/1/1/3", "small, 32, 2/4/3/6", "tallowpay, 2, 40/120/60/30", "thousand, 32, 160/480/240/120", "compact, 1, 1/1/1/3"})
+    @CsvSource({
+        "tiny, 32, 1/1/1/3",
+        "small, 32, 2/4/3/6",
+        "tallowpay, 2, 40/120/60/30",
+        "thousand, 32, 160/480/240/120",
+        "compact, 1, 1/1/1/3"
+    })
     void shippedTopologiesHaveTheirSizes(String name, int cores, String sizes) {
         Topology topology = TopologyReader.load(name, cores);
 
-        assertThat(Stream.of(Tier.values()).map(tier -> "" + topology.tier(tier).nodes())).containsExactly(sizes.split("/", -1));
+        assertThat(Stream.of(Tier.values()).map(tier -> "" + topology.tier(tier).nodes()))
+                .containsExactly(sizes.split("/", -1));
         assertThat(topology.openingCredit()).isEqualTo(100_000_000);
         assertThat(topology.tls()).isFalse();
     }
@@ -57,12 +64,17 @@ class TopologyTest {
 
         assertThat(topology.tls()).isTrue();
         assertThat(topology.openingCredit()).isZero();
-        assertThat(new Layout(topology, 20_000).slots()).allMatch(slot -> slot.adminUrl().getHost().equals("127.0.0.1"));
+        assertThat(new Layout(topology, 20_000).slots())
+                .allMatch(slot -> slot.adminUrl().getHost().equals("127.0.0.1"));
     }
 
     @Test
     void whatIsWrittenReadsBackTheSame() throws IOException {
-        for (Topology topology : List.of(load(THREE_HOSTS), load(THREE_HOSTS + "tls: false"), Topology.load("compact"), Topology.load("thousand").withAddressPerNode())) {
+        for (Topology topology : List.of(
+                load(THREE_HOSTS),
+                load(THREE_HOSTS + "tls: false"),
+                Topology.load("compact"),
+                Topology.load("thousand").withAddressPerNode())) {
             assertThat(load(TopologyWriter.write(topology))).isEqualTo(topology);
         }
     }
@@ -72,17 +84,27 @@ class TopologyTest {
         Topology topology = load(THREE_HOSTS);
         List<Slot> slots = new Layout(topology, 20_000).slots();
 
-        assertThat(slots.stream().filter(slot -> slot.tier() == Tier.STORE).collect(Collectors.groupingBy(Slot::group)).values())
+        assertThat(slots.stream()
+                        .filter(slot -> slot.tier() == Tier.STORE)
+                        .collect(Collectors.groupingBy(Slot::group))
+                        .values())
                 .hasSize(4)
                 .allSatisfy(group -> {
                     assertThat(group).extracting(Slot::host).doesNotHaveDuplicates();
                     assertThat(group).extracting(Slot::zone).doesNotHaveDuplicates();
                 });
-        assertThat(slots).filteredOn(slot -> slot.host().name().equals("d")).extracting(Slot::tier).containsOnly(Tier.STORE);
+        assertThat(slots)
+                .filteredOn(slot -> slot.host().name().equals("d"))
+                .extracting(Slot::tier)
+                .containsOnly(Tier.STORE);
         assertThat(slots).filteredOn(Slot::spare).extracting(Slot::name).containsExactly("gateway-2");
-        assertThat(slots.stream().flatMap(slot -> slot.tier() == Tier.GATEWAY
-                        ? Stream.of(slot.linkPort(), slot.adminUrl().getPort(), slot.url().getPort())
-                        : Stream.of(slot.linkPort(), slot.adminUrl().getPort())))
+        assertThat(slots.stream()
+                        .flatMap(slot -> slot.tier() == Tier.GATEWAY
+                                ? Stream.of(
+                                        slot.linkPort(),
+                                        slot.adminUrl().getPort(),
+                                        slot.url().getPort())
+                                : Stream.of(slot.linkPort(), slot.adminUrl().getPort())))
                 .doesNotHaveDuplicates()
                 .hasSize(Layout.portCount(topology))
                 .allMatch(port -> port >= 20_000 && port < 20_000 + Layout.portCount(topology));

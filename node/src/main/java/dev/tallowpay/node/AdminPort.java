@@ -87,7 +87,8 @@ final class AdminPort extends ChannelInitializer<Channel> {
         }
         return switch (new QueryStringDecoder(request.uri()).rawPath()) {
             case "/livez" -> text(HttpResponseStatus.OK, "alive");
-            case "/readyz" -> text(health.ready() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, health.state());
+            case "/readyz" ->
+                text(health.ready() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, health.state());
             case "/status" -> response(HttpResponseStatus.OK, "application/json", JsonLine.of(health.status()));
             case "/metrics" -> response(HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, metrics());
             default -> text(HttpResponseStatus.NOT_FOUND, "try /livez, /readyz, /status or /metrics");
@@ -105,8 +106,12 @@ final class AdminPort extends ChannelInitializer<Channel> {
     }
 
     private static FullHttpResponse response(HttpResponseStatus status, String type, byte[] body) {
-        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, type).setInt(HttpHeaderNames.CONTENT_LENGTH, body.length).set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, type)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         return response;
     }
 

@@ -1,8 +1,8 @@
 package dev.tallowpay.node;
 
-import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Policy;

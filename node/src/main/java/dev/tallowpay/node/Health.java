@@ -20,14 +20,16 @@ final class Health {
     Health(Node node, Role role) {
         this.node = node;
         this.role = role;
-        this.shedding = new Shedding(node.self().tier(),node.metrics(), node.loop().nanos());
+        this.shedding =
+                new Shedding(node.self().tier(), node.metrics(), node.loop().nanos());
         node.loop().every(Shedding.PERIOD, () -> shedding.mark(node.loop().nanos()));
         ProcessMetrics.register(node.metrics());
         GaugeWithCallback.builder()
                 .name("tallowpay_node_ready")
                 .help("1 if this node has started and is not draining.")
                 .labelNames("tier", "node")
-                .callback(out -> out.call(ready() ? 1 : 0, node.self().tier().label(), node.self().name()))
+                .callback(out -> out.call(
+                        ready() ? 1 : 0, node.self().tier().label(), node.self().name()))
                 .register(node.metrics());
     }
 

@@ -79,7 +79,9 @@ final class JsonLog extends Handler {
     public synchronized void publish(LogRecord entry) {
         long now = clock.nanos();
         String logger = String.valueOf(entry.getLoggerName());
-        String level = entry.getLevel().equals(Level.SEVERE) ? "error" : entry.getLevel().getName().toLowerCase(Locale.ROOT);
+        String level = entry.getLevel().equals(Level.SEVERE)
+                ? "error"
+                : entry.getLevel().getName().toLowerCase(Locale.ROOT);
         Ration ration = rations.computeIfAbsent(level + " " + logger, key -> new Ration(now));
         if (!ration.take(now)) {
             return;

@@ -34,7 +34,8 @@ public final class Launcher {
     /** State that an error has passed through cannot be trusted. Peers cope with a dead node, but not with a wrong one. */
     private static void crash(Thread thread, Throwable error) {
         try {
-            System.getLogger(Launcher.class.getName()).log(Level.ERROR, "ending after an error on thread " + thread.getName(), error);
+            System.getLogger(Launcher.class.getName())
+                    .log(Level.ERROR, "ending after an error on thread " + thread.getName(), error);
         } finally {
             Runtime.getRuntime().halt(EXIT_CRASH);
         }

@@ -18,15 +18,28 @@ final class ProcessMetrics {
         CounterWithCallback.builder()
                 .name("process_cpu_seconds_total")
                 .help("User and system CPU time.")
-                .callback(out -> ProcessHandle.current().info().totalCpuDuration().ifPresent(cpu -> out.call(cpu.toNanos() / 1e9)))
+                .callback(out -> ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .ifPresent(cpu -> out.call(cpu.toNanos() / 1e9)))
                 .register(registry);
-        gauge(registry, "process_resident_memory_bytes", "Resident memory, shared pages included.", ProcessMetrics::residentBytes);
-        gauge(registry, "tallowpay_heap_used_bytes", "Heap in use, garbage included.", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
-        gauge(registry, "tallowpay_heap_limit_bytes", "The most heap that this node may use.", () -> (double) runtime.maxMemory());
+        gauge(
+                registry,
+                "process_resident_memory_bytes",
+                "Resident memory, shared pages included.",
+                ProcessMetrics::residentBytes);
+        gauge(registry, "tallowpay_heap_used_bytes", "Heap in use, garbage included.", () ->
+                (double) (runtime.totalMemory() - runtime.freeMemory()));
+        gauge(registry, "tallowpay_heap_limit_bytes", "The most heap that this node may use.", () ->
+                (double) runtime.maxMemory());
     }
 
     private static void gauge(PrometheusRegistry registry, String name, String help, DoubleSupplier value) {
-        GaugeWithCallback.builder().name(name).help(help).callback(out -> out.call(value.getAsDouble())).register(registry);
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(out -> out.call(value.getAsDouble()))
+                .register(registry);
     }
 
     private static double residentBytes() {

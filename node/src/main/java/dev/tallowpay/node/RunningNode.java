@@ -10,7 +10,6 @@ import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
-import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.StoreRole;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -51,11 +50,19 @@ final class RunningNode {
 
         // The link port is bound first: a second process for the same slot must fail before it touches any data.
         CallsInFlight calls = new CallsInFlight(assembly.policy());
-        RpcSettings settings = new RpcSettings(self, roster, secret, tls == null ? null : TlsContexts.links(tls), config.retryShare(), config.turnPause());
+        RpcSettings settings = new RpcSettings(
+                self,
+                roster,
+                secret,
+                tls == null ? null : TlsContexts.links(tls),
+                config.retryShare(),
+                config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
 
-        Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop()).join();
-        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role), rpc.loop()).join();
+        Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
+                .join();
+        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role), rpc.loop())
+                .join();
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
         AdminPort.open(rpc, health, new InetSocketAddress(admin, config.adminPort()));
         LOG.log(Level.INFO, "started as pid " + ProcessHandle.current().pid());
@@ -87,7 +94,8 @@ final class RunningNode {
             health.beginDraining();
             role.stop(() -> calls.whenQuiet(rpc.loop(), () -> drained.complete(true)));
         });
-        if (drained.completeOnTimeout(false, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS).join()) {
+        if (drained.completeOnTimeout(false, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS)
+                .join()) {
             rpc.close();
             LOG.log(Level.INFO, "stopped");
         } else {

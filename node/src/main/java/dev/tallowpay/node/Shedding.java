@@ -7,7 +7,6 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -24,11 +23,11 @@ final class Shedding {
 
     private final PrometheusRegistry metrics;
     private final Set<String> counters;
-private Reading older;
+    private Reading older;
     private Reading newer;
 
     Shedding(Tier tier, PrometheusRegistry metrics, long now) {
-this.counters = tier == Tier.GATEWAY ? AT_GATEWAY : BEHIND_GATEWAY;
+        this.counters = tier == Tier.GATEWAY ? AT_GATEWAY : BEHIND_GATEWAY;
         this.metrics = metrics;
         older = new Reading(now, Map.of());
         newer = older;
@@ -57,7 +56,8 @@ this.counters = tier == Tier.GATEWAY ? AT_GATEWAY : BEHIND_GATEWAY;
         Map<String, Double> totals = new TreeMap<>();
         for (MetricSnapshot metric : metrics.scrape(counters::contains)) {
             if (metric instanceof CounterSnapshot counter) {
-                counter.getDataPoints().forEach(point -> totals.merge(reason(point.getLabels()), point.getValue(), Double::sum));
+                counter.getDataPoints()
+                        .forEach(point -> totals.merge(reason(point.getLabels()), point.getValue(), Double::sum));
             }
         }
         return totals;
@@ -65,6 +65,6 @@ this.counters = tier == Tier.GATEWAY ? AT_GATEWAY : BEHIND_GATEWAY;
 
     private static String reason(Labels labels) {
         String dependency = labels.get("to");
-return labels.get("flow") + (dependency == null ? "" : ">" + dependency) + ":" + labels.get("cause");
+        return labels.get("flow") + (dependency == null ? "" : ">" + dependency) + ":" + labels.get("cause");
     }
 }

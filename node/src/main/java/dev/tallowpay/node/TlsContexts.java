@@ -32,11 +32,17 @@ final class TlsContexts {
                         .endpointIdentificationAlgorithm(null)
                         .protocols(SslProtocols.TLS_v1_3)
                         .build(),
-                SslContextBuilder.forServer(certificate, key).trustManager(authority).clientAuth(ClientAuth.REQUIRE).protocols(SslProtocols.TLS_v1_3).build());
+                SslContextBuilder.forServer(certificate, key)
+                        .trustManager(authority)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols(SslProtocols.TLS_v1_3)
+                        .build());
     }
 
     static SslContext gateway(NodeConfig.Tls tls) throws SSLException {
-        return SslContextBuilder.forServer(tls.gateway().certificate().toFile(), tls.gateway().key().toFile())
+        return SslContextBuilder.forServer(
+                        tls.gateway().certificate().toFile(),
+                        tls.gateway().key().toFile())
                 .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
                 .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(

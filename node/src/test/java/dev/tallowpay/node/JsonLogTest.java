@@ -37,7 +37,11 @@ class JsonLogTest {
     void textCannotForgeALineOrGrowWithoutBound() {
         say("http", Level.INFO, "é\"}\n{\"level\":\"error" + "x".repeat(1_000_000));
 
-        assertThat(lines()).singleElement().asString().contains("\"é\\\"}\\n{\\\"level").hasSizeLessThan(10_000);
+        assertThat(lines())
+                .singleElement()
+                .asString()
+                .contains("\"é\\\"}\\n{\\\"level")
+                .hasSizeLessThan(10_000);
     }
 
     private void say(String logger, Level level, String message) {

@@ -12,7 +12,10 @@ class SheddingTest {
     @Test
     void showsRecentRefusalsAndForgetsOldOnes() {
         PrometheusRegistry metrics = new PrometheusRegistry();
-        Counter unanswered = Counter.builder().name("tallowpay_calls_unanswered_total").labelNames("to", "flow", "outcome", "cause").register(metrics);
+        Counter unanswered = Counter.builder()
+                .name("tallowpay_calls_unanswered_total")
+                .labelNames("to", "flow", "outcome", "cause")
+                .register(metrics);
         Shedding shedding = new Shedding(Tier.PRICING, metrics, 0);
         long period = Shedding.PERIOD.toNanos();
 

@@ -23,12 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class YamlTest {
     @Test
     void readsAFileFromAWindowsEditor(@TempDir Path dir) throws IOException {
-        Path file = Files.writeString(dir.resolve("a.yaml"), "\uFEFF# note\r\nname: Zürich 東京 🛒 # why\r\n\r\nrate: 1_000\r\nbad: x\r\n");
+        Path file = Files.writeString(
+                dir.resolve("a.yaml"), "\uFEFF# note\r\nname: Zürich 東京 🛒 # why\r\n\r\nrate: 1_000\r\nbad: x\r\n");
         YamlMap root = Yaml.read(file).asMap("name", "rate", "bad");
 
         assertThat(root.required("name").asString()).isEqualTo("Zürich 東京 🛒");
         assertThat(root.required("rate").asInt(0, 1000)).isEqualTo(1000);
-        assertThatThrownBy(root.required("bad")::asBoolean).hasMessage(file + ":5: bad: expected true or false, found 'x'");
+        assertThatThrownBy(root.required("bad")::asBoolean)
+                .hasMessage(file + ":5: bad: expected true or false, found 'x'");
     }
 
     @Test
@@ -57,7 +59,10 @@ class YamlTest {
         - a            | f:1: expected keys and values
         """)
     void namesTheLineAndTheCause(String lines, String message) {
-        assertThatThrownBy(() -> Yaml.parse("f", lines.replace('~', '\n')).asMap("a", "b").required("a").asInt(0, 99))
+        assertThatThrownBy(() -> Yaml.parse("f", lines.replace('~', '\n'))
+                        .asMap("a", "b")
+                        .required("a")
+                        .asInt(0, 99))
                 .isInstanceOf(InputException.class)
                 .hasMessageStartingWith(message);
     }
@@ -85,7 +90,13 @@ class YamlTest {
 
     @Property(seed = "1", tries = 20_000)
     void anyTextIsReadOrRefusedWithItsFileName(
-            @ForAll @StringLength(max = 16) @Chars({'a', '1', 'U', 'x', ':', ' ', '\n', '\t', '-', '[', ']', '{', '}', '&', '*', '!', '"', '\\', '|', '%', '<', '?', '\0'}) String text) {
+            @ForAll
+                    @StringLength(max = 16)
+                    @Chars({
+                        'a', '1', 'U', 'x', ':', ' ', '\n', '\t', '-', '[', ']', '{', '}', '&', '*', '!', '"', '\\',
+                        '|', '%', '<', '?', '\0'
+                    })
+                    String text) {
         try {
             Yaml.parse("f", text).asEntries().values().forEach(YamlValue::asString);
         } catch (InputException refusal) {

@@ -1,0 +1,76 @@
+package dev.tallowpay.system;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.tallowpay");
+
+    @ParameterizedTest(name = "{0} uses only: {1}")
+    @CsvSource(textBlock = """
+        client,  overload
+        rpc,     overload
+        raft,    overload
+        store,   overload rpc raft
+        domain,  overload rpc store.api
+        ledger,  overload rpc store.api domain
+        pricing, overload rpc store.api domain
+        gateway, overload rpc store.api domain
+        node,    overload rpc store gateway pricing ledger
+        cluster, overload rpc store.api gateway.auth node
+        """)
+    void modulesPointOneWay(String module, String allowed) {
+        String[] packages = Stream.of((module + " " + allowed).split(" ", -1))
+                .map(name -> "dev.tallowpay." + name + "..")
+                .toArray(String[]::new);
+
+        noClasses()
+                .that()
+                .resideInAPackage(packages[0])
+                .should()
+                .dependOnClassesThat(resideInAPackage("dev.tallowpay..").and(resideOutsideOfPackages(packages)))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void noProductionModuleKnowsTheHarnessOrTheComparisonPolicies() {
+        String[] tooling = {"dev.tallowpay.policies..", "dev.tallowpay.harness..", "dev.tallowpay.cli.."};
+
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(tooling)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(tooling)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theOverloadLibraryNeedsOnlyTheJdk() {
+        classes()
+                .that()
+                .resideInAPackage("dev.tallowpay.overload")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage("dev.tallowpay.overload", "java..", "org.jspecify..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void thereAreNoCycles() {
+        slices().matching("dev.tallowpay.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+}

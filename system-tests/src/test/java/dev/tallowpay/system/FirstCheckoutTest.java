@@ -1,0 +1,56 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.Cluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the walk-through's own text in a shell, so that the page cannot drift from the product. */
+class FirstCheckoutTest {
+    private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void theWalkThroughWorksAsWritten() throws IOException {
+        Shell.require("curl");
+        String script = SHELL_BLOCK
+                .matcher(Files.readString(Shell.ROOT.resolve("docs/first-checkout.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining("echo @@\n"));
+
+        List<String> steps =
+                List.of(Shell.run("env", "TMPDIR=" + dir, "timeout", "600", "bash", "-euo", "pipefail", "-c", script)
+                        .ok()
+                        .split("@@", -1));
+
+        assertThat(steps.get(1)).containsSubsequence("\"price\":1299", "\"total\":2598", "\"added\":1");
+        List<String> orders =
+                steps.get(2).lines().filter(line -> line.contains("order_id")).toList();
+        assertThat(orders).hasSize(2).containsOnly(orders.getFirst());
+        assertThat(steps.get(2))
+                .containsIgnoringCase("Idempotent-Replayed: true")
+                .containsSubsequence("\"balance\":2598", "\"balance\":99997402");
+        assertThat(steps.get(3))
+                .containsSubsequence(
+                        "\"balance\":99997402", "\"balance\":2598", "\"sku\":\"tea\"", "\"state\":\"applied\"");
+    }
+
+    @AfterEach
+    void killWhatAFailureLeft() throws IOException {
+        try (Stream<Path> folders = Files.list(dir)) {
+            folders.filter(Cluster::exists).map(Cluster::open).forEach(cluster -> cluster.kill(cluster.slots()));
+        }
+    }
+}

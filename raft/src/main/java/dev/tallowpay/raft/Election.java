@@ -1,0 +1,158 @@
+package dev.tallowpay.raft;
+
+import dev.tallowpay.raft.wire.Canvass;
+import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.raft.wire.Vote;
+import java.util.random.RandomGenerator;
+
+/**
+ * Standing for election and voting. A replica raises the term only after a pre-vote says it could win, so
+ * one that was cut off does not disturb the others when it returns. In a group of three, one vote wins.
+ */
+final class Election {
+    /** Silence after which the first in line stands: a tick and a 200 ms pause, with room to spare. */
+    private static final long TIMEOUT_MILLIS = 400;
+
+    /** How much longer the second in line waits, so that votes are seldom split. */
+    private static final long STAGGER_MILLIS = 100;
+
+    /** A replica that has heard from a leader this recently helps nobody to replace it. */
+    private static final long LOYALTY_MILLIS = 300;
+
+    private static final long MIN_RETRY_MILLIS = 50;
+    private static final long MAX_RETRY_MILLIS = 200;
+
+    private final Member member;
+    private final RaftLog log;
+    private final Rejoin rejoin;
+    private final RandomGenerator random;
+    private final int self;
+
+    private long loyalUntil;
+    private long standAt;
+    private boolean preVoting;
+    /** A message that depends on the ballot, held until the ballot is durable. */
+    private Runnable onceDurable = Election::nothing;
+
+    Election(Member member, Rejoin rejoin, RandomGenerator random) {
+        this.member = member;
+        this.rejoin = rejoin;
+        this.random = random;
+        log = member.log();
+        self = member.config().self();
+        holdBack();
+    }
+
+    /** Gives the preferred replica a head start in a group that is starting. */
+    void holdBack() {
+        standAt = member.clock().millis() + (self == member.config().preferred() ? 0 : TIMEOUT_MILLIS);
+    }
+
+    boolean heardLeaderLately() {
+        return member.clock().millis() < loyalUntil;
+    }
+
+    boolean candidate() {
+        return log.ballot().votedFor() == self && !heardLeaderLately();
+    }
+
+    void heardLeader(int leader) {
+        loyalUntil = member.clock().millis() + LOYALTY_MILLIS;
+        waitFor(leader);
+    }
+
+    /** Leaves the field to another replica for one timeout. */
+    void waitFor(int leader) {
+        int preferred = member.config().preferred();
+        int firstInLine = leader == preferred ? (leader + 1) % RaftConfig.REPLICAS : preferred;
+        standAt = member.clock().millis() + TIMEOUT_MILLIS + (self == firstInLine ? 0 : STAGGER_MILLIS);
+        preVoting = false;
+    }
+
+    void enter(long term) {
+        log.save(new Ballot(term, Ballot.NOBODY));
+        onceDurable = Election::nothing;
+        preVoting = false;
+        loyalUntil = 0;
+        retrySoon();
+    }
+
+    void tick() {
+        if (member.clock().millis() >= standAt) {
+            stand(false);
+        }
+    }
+
+    /** Starts a pre-vote. On a slow disk the last election is left to finish first. */
+    void stand(boolean invited) {
+        if (rejoin.caughtUp() && log.ballotDurable()) {
+            preVoting = true;
+            retrySoon();
+            canvass(Canvass.newBuilder().setPreVote(true).setInvited(invited));
+        }
+    }
+
+    /** The leader does not call this for a pre-vote, unless it invited the candidate. */
+    void onCanvass(int from, Canvass canvass) {
+        if (canvass.getPreVote() && (!log.ballotDurable() || (heardLeaderLately() && !canvass.getInvited()))) {
+            return;
+        }
+        Position theirs = new Position(canvass.getLastIndex(), canvass.getLastTerm());
+        if (!theirs.covers(log.last()) || !rejoin.mayVoteFor(theirs)) {
+            return;
+        }
+        Message.Builder vote = Message.newBuilder()
+                .setVote(Vote.newBuilder().setPreVote(canvass.getPreVote()).setIncarnation(canvass.getIncarnation()));
+        int votedFor = log.ballot().votedFor();
+        if (canvass.getPreVote()) {
+            member.send(from, vote);
+        } else if (votedFor == Ballot.NOBODY || votedFor == from) {
+            log.save(new Ballot(log.term(), from));
+            onceDurable = () -> {
+                waitFor(from);
+                member.send(from, vote);
+            };
+        }
+    }
+
+    /** Returns whether this replica has won the current term. */
+    boolean onVote(Vote vote) {
+        if (vote.getIncarnation() != member.incarnation()) {
+            return false;
+        }
+        if (!vote.getPreVote()) {
+            // A log that has reached this term shows that the term was won already: this vote is a latecomer.
+            boolean won = log.ballot().votedFor() == self && log.last().term() < log.term();
+            preVoting &= !won;
+            return won;
+        }
+        if (preVoting) {
+            enter(log.term() + 1);
+            log.save(new Ballot(log.term(), self));
+            onceDurable = () -> {
+                retrySoon();
+                canvass(Canvass.newBuilder());
+            };
+        }
+        return false;
+    }
+
+    void flush() {
+        if (log.ballotDurable()) {
+            Runnable action = onceDurable;
+            onceDurable = Election::nothing;
+            action.run();
+        }
+    }
+
+    private void canvass(Canvass.Builder canvass) {
+        canvass.setLastIndex(log.last().index()).setLastTerm(log.last().term()).setIncarnation(member.incarnation());
+        member.broadcast(Message.newBuilder().setCanvass(canvass));
+    }
+
+    private void retrySoon() {
+        standAt = member.clock().millis() + random.nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+    }
+
+    private static void nothing() {}
+}

@@ -1,0 +1,228 @@
+package dev.tallowpay.raft;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.raft.wire.Append;
+import dev.tallowpay.raft.wire.Canvass;
+import dev.tallowpay.raft.wire.Message;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group of three. It has no thread, timer or I/O of its own, so the same inputs always
+ * give the same outputs.
+ *
+ * <p>The host feeds it any number of inputs (messages, ticks, proposals, finished syncs), calls {@link
+ * #flush}, and then looks at what changed. Work is batched by flushing seldom.
+ */
+public final class Raft {
+    /** How often the host calls {@link #tick}, and so the time between heartbeats. */
+    public static final Duration TICK = Duration.ofMillis(50);
+
+    /** What a replica is doing. */
+    public enum State {
+        /** Waiting for the others' reports, or catching up to them. */
+        REJOINING,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER
+    }
+
+    private final Member member;
+    private final RaftLog log;
+    private final Rejoin rejoin;
+    private final Election election;
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+
+    /**
+     * Starts a replica.
+     *
+     * @param applied where the state machine stands; a log that does not contain it is dropped
+     * @param random must differ from one start to the next
+     */
+    public Raft(RaftConfig config, Storage storage, Position applied, Host host, RandomGenerator random) {
+        log = new RaftLog(storage, host::nanos);
+        log.adopt(applied);
+        member = new Member(config, random.nextLong(), log, new AwakeClock(host::nanos), host);
+        rejoin = new Rejoin(member);
+        election = new Election(member, rejoin, random);
+    }
+
+    public void tick() {
+        member.clock().tick();
+        if (leader == null) {
+            rejoin.tick(election.heardLeaderLately());
+            if (!rejoin.informed()) {
+                election.holdBack();
+            }
+            election.tick();
+        } else if (leader.hasQuorum()) {
+            leader.tick();
+        } else {
+            leader.succession().abdicate();
+            leader = null;
+            election.waitFor(member.config().self());
+        }
+    }
+
+    public void receive(int from, Message message) {
+        if (message.hasInquiry()) {
+            rejoin.onInquiry(from, message.getInquiry());
+        } else if (message.hasReport()) {
+            rejoin.onReport(from, message.getTerm(), message.getReport());
+        } else if (rejoin.informed() && agreeOnTerm(from, message)) {
+            dispatch(from, message);
+        }
+    }
+
+    private boolean agreeOnTerm(int from, Message message) {
+        if (message.getTerm() > log.term()) {
+            leader = null;
+            follower = null;
+            election.enter(message.getTerm());
+        } else if (message.getTerm() < log.term() && (message.hasAppend() || message.hasCanvass())) {
+            member.send(from, Message.newBuilder());
+        }
+        return message.getTerm() == log.term();
+    }
+
+    private void dispatch(int from, Message message) {
+        switch (message.getKindCase()) {
+            case APPEND -> follow(from, message.getAppend());
+            case APPEND_REPLY -> {
+                if (leader != null) {
+                    leader.onReply(from, message.getAppendReply());
+                }
+            }
+            case CANVASS -> {
+                Canvass canvass = message.getCanvass();
+                if (leader == null || canvass.getInvited()) {
+                    election.onCanvass(from, canvass);
+                }
+            }
+            case VOTE -> {
+                long term = log.term();
+                if (election.onVote(message.getVote())) {
+                    leader = new Leader(member);
+                } else if (log.term() > term) {
+                    follower = null;
+                }
+            }
+            case HANDOVER -> election.stand(true);
+            default -> {}
+        }
+    }
+
+    private void follow(int from, Append append) {
+        if (leader != null || (follower != null && follower.leader() != from)) {
+            throw new IllegalStateException("two leaders in term " + log.term());
+        }
+        if (follower == null) {
+            follower = new Follower(member, rejoin, from);
+        }
+        election.heardLeader(from);
+        follower.onAppend(append);
+    }
+
+    /** Sends what the inputs so far call for, advances the commit index, and starts a sync if one is due. */
+    public void flush() {
+        log.sync();
+        election.flush();
+        if (leader != null) {
+            leader.flush();
+        } else if (follower != null) {
+            follower.flush();
+        }
+    }
+
+    /** Whether this replica leads, knows what is committed, and is not handing over. */
+    public boolean serving() {
+        return leader != null && leader.serving();
+    }
+
+    /** False while too much waits for this replica's disk. */
+    public boolean hasRoom() {
+        return log.hasRoom();
+    }
+
+    /**
+     * Appends an entry and returns its index. Only while {@link #serving} and {@link #hasRoom}. The entry is
+     * committed if {@link #commitIndex} reaches the index within the same term.
+     */
+    public long propose(ByteString payload) {
+        if (payload.isEmpty() || !hasRoom()) {
+            throw new IllegalArgumentException("an empty entry, or no room for one");
+        }
+        return servingLeader().append(payload);
+    }
+
+    /**
+     * Starts to confirm that this replica still leads. Once {@link #confirmedReadRound} reaches the returned
+     * number within the same term, the state at the commit index answers every read that arrived before this
+     * call. No clock is trusted. Only while {@link #serving}.
+     */
+    public long beginReadRound() {
+        return servingLeader().beginReadRound();
+    }
+
+    public long confirmedReadRound() {
+        return leader == null ? 0 : leader.confirmedReadRound();
+    }
+
+    private Leader servingLeader() {
+        if (leader == null || !leader.serving()) {
+            throw new IllegalStateException("not serving");
+        }
+        return leader;
+    }
+
+    /** Hands leadership to a follower, if this replica leads and one is fit. It may fail, and be repeated. */
+    public void retire() {
+        if (leader != null) {
+            leader.succession().retire();
+        }
+    }
+
+    /**
+     * The state machine has been replaced, durably, by a snapshot taken at this position. The messages that
+     * brought it must have passed through {@link #receive}: a replica that holds what a later term committed
+     * must no longer answer the leader of an earlier one.
+     */
+    public void restored(Position position) {
+        log.adopt(position);
+    }
+
+    public State state() {
+        if (leader != null) {
+            return State.LEADER;
+        }
+        if (!rejoin.caughtUp()) {
+            return State.REJOINING;
+        }
+        return election.candidate() ? State.CANDIDATE : State.FOLLOWER;
+    }
+
+    public long term() {
+        return log.term();
+    }
+
+    public long commitIndex() {
+        return log.commit();
+    }
+
+    /** The highest commit index that this replica has heard of, whether or not it has the entries. */
+    public long groupCommitIndex() {
+        return follower == null ? log.commit() : Math.max(log.commit(), follower.leaderCommit());
+    }
+
+    /** The index of the entry that opened this replica's term as leader, or 0 if it does not lead. */
+    public long openingIndex() {
+        return leader == null ? 0 : leader.openingIndex();
+    }
+
+    /** Dropping entries after this index would send a follower that is catching up to a snapshot. */
+    public long neededAfter() {
+        return leader == null ? log.commit() : leader.neededAfter();
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tallowpay.raft;
+
+import dev.tallowpay.raft.wire.Entry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The storage, and how much of it is durable and committed. Every change to the storage goes through here. */
+final class RaftLog {
+    /** What may wait in memory for a stalled disk. */
+    private static final long MAX_UNSYNCED_BYTES = 16 << 20;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final Storage storage;
+    private final LongSupplier nanos;
+    private final long[] recentSyncNanos = new long[3];
+
+    private long commit;
+    private long durable;
+    private Ballot durableBallot;
+    private boolean dirty;
+    private long unsyncedBytes;
+
+    private boolean syncing;
+    private long syncStartedAt;
+    private long syncs;
+    /** The index that the sync in flight makes durable; lowered if entries are replaced meanwhile. */
+    private long syncReaches;
+
+    /** Whatever the storage holds when it is opened is durable. */
+    RaftLog(Storage storage, LongSupplier nanos) {
+        this.storage = storage;
+        this.nanos = nanos;
+        durable = storage.last().index();
+        durableBallot = storage.ballot();
+    }
+
+    static int sizeOf(Entry entry) {
+        return entry.getPayload().size() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    Ballot ballot() {
+        return storage.ballot();
+    }
+
+    long term() {
+        return storage.ballot().term();
+    }
+
+    void save(Ballot ballot) {
+        if (!ballot.equals(storage.ballot())) {
+            storage.save(ballot);
+            dirty = true;
+        }
+    }
+
+    boolean ballotDurable() {
+        return durableBallot.equals(storage.ballot());
+    }
+
+    long durableTerm() {
+        return durableBallot.term();
+    }
+
+    Position base() {
+        return storage.base();
+    }
+
+    Position last() {
+        return storage.last();
+    }
+
+    Position at(long index) {
+        return new Position(index, storage.termAt(index));
+    }
+
+    boolean contains(Position position) {
+        return storage.contains(position);
+    }
+
+    /** The last index that could match a log which has {@code theirs}; below the base if none here can. */
+    long lastPossibleMatch(Position theirs) {
+        long index = Math.min(theirs.index(), last().index());
+        while (index >= base().index() && storage.termAt(index) > theirs.term()) {
+            index--;
+        }
+        return index;
+    }
+
+    List<Entry> read(long from, int maxBytes) {
+        return storage.read(from, last().index(), maxBytes);
+    }
+
+    /** Whether the log has never held anything but the empty entries that open terms. */
+    boolean blank() {
+        // The read stops at the first entry that has a payload.
+        return base().index() == 0
+                && read(1, 1).stream().allMatch(entry -> entry.getPayload().isEmpty());
+    }
+
+    boolean hasRoom() {
+        return unsyncedBytes < MAX_UNSYNCED_BYTES;
+    }
+
+    void append(Entry entry) {
+        storage.append(entry);
+        unsyncedBytes += sizeOf(entry);
+        dirty = true;
+    }
+
+    void truncateAfter(long index) {
+        if (index < commit) {
+            throw new IllegalStateException("the leader contradicts committed entry " + (index + 1)
+                    + "; more than one disk of this group must have been lost");
+        }
+        endAt(at(index), index);
+    }
+
+    /** Takes note that the state machine durably holds everything up to the position. */
+    void adopt(Position applied) {
+        if (applied.index() < commit) {
+            return;
+        }
+        if (!storage.contains(applied)) {
+            endAt(applied, 0);
+        }
+        commit = applied.index();
+    }
+
+    private void endAt(Position position, long stillDurable) {
+        storage.endAt(position);
+        durable = Math.min(durable, stillDurable);
+        syncReaches = Math.min(syncReaches, stillDurable);
+        dirty = true;
+    }
+
+    long durable() {
+        return durable;
+    }
+
+    /** Whether the durable part of the log is at least as up to date as the position. */
+    boolean durablyCovers(Position position) {
+        return (durable < base().index() ? Position.ORIGIN : at(durable)).covers(position);
+    }
+
+    long commit() {
+        return commit;
+    }
+
+    void commitTo(long index) {
+        commit = Math.max(commit, index);
+    }
+
+    /** Starts a sync if one is needed and none is in flight, so changes made meanwhile share the next. */
+    void sync() {
+        if (syncing || !dirty) {
+            return;
+        }
+        syncing = true;
+        dirty = false;
+        syncStartedAt = nanos.getAsLong();
+        syncReaches = last().index();
+        Ballot ballot = ballot();
+        long bytes = unsyncedBytes;
+        storage.sync(() -> {
+            syncing = false;
+            durable = syncReaches;
+            durableBallot = ballot;
+            unsyncedBytes -= bytes;
+            recentSyncNanos[(int) (syncs++ % recentSyncNanos.length)] = nanos.getAsLong() - syncStartedAt;
+        });
+    }
+
+    /** The best of the last few syncs, so that one slow sync is forgiven; or the age of one that hangs. */
+    long syncDelayNanos() {
+        long usual = Arrays.stream(recentSyncNanos).min().orElseThrow();
+        return syncing ? Math.max(usual, nanos.getAsLong() - syncStartedAt) : usual;
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tallowpay.raft.fence;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.raft.wire.Batch;
+import java.util.function.LongSupplier;
+
+/**
+ * Packs commands into one entry, with their deadlines in log time. The entry is stamped after the last
+ * deadline was checked, so a leader that pauses between check and append still cannot make a late command
+ * take effect: every replica compares the same two numbers, and skips it.
+ */
+public final class Fence {
+    private final LogClock clock;
+    private final Batch.Builder batch = Batch.newBuilder();
+
+    public Fence(LogClock clock) {
+        this.clock = clock;
+    }
+
+    public void add(ByteString command, long deadlineNanos) {
+        batch.addCommands(command).addDeadlineMicros(clock.microsAt(deadlineNanos));
+    }
+
+    /** Stamps the batch and returns the entry's payload. */
+    public ByteString seal(LongSupplier nanos) {
+        return batch.setLogTimeMicros(clock.microsAt(nanos.getAsLong())).build().toByteString();
+    }
+
+    /** The empty entry that opens a term is a batch with no commands, at time zero. */
+    public static Batch open(ByteString payload) {
+        try {
+            return Batch.parseFrom(payload);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("malformed log entry", e);
+        }
+    }
+
+    public static boolean inTime(Batch batch, int command) {
+        return batch.getLogTimeMicros() < batch.getDeadlineMicros(command);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tallowpay.raft.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The log's I/O thread. It writes one frame at a time, and tries until the frame is durable. */
+final class LogWriter implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(LogWriter.class.getName());
+    private static final Duration RETRY = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Path folder;
+    private final Disk disk;
+    private final ExecutorService thread =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log").daemon().factory());
+
+    private @Nullable Path openFile;
+    private @Nullable FileChannel channel;
+    private volatile boolean failing;
+
+    LogWriter(Path folder, Disk disk) {
+        this.folder = folder;
+        this.disk = disk;
+    }
+
+    boolean failing() {
+        return failing;
+    }
+
+    /** Runs {@code durable} on the I/O thread. */
+    void write(Path file, int offset, ByteBuffer frame, Runnable durable) {
+        thread.execute(() -> {
+            while (!tryWrite(file, offset, frame)) {
+                if (thread.isShutdown()) {
+                    return;
+                }
+                LockSupport.parkNanos(RETRY.toNanos());
+            }
+            durable.run();
+        });
+    }
+
+    /**
+     * After a failed sync the kernel may mark the pages clean without having written them, and a second sync
+     * would then succeed. So a retry cuts the frame off and writes all of it again.
+     */
+    private boolean tryWrite(Path file, int offset, ByteBuffer frame) {
+        try {
+            FileChannel out = open(file);
+            if (failing) {
+                out.truncate(offset);
+            }
+            disk.write(file, out, frame.duplicate(), offset);
+            disk.sync(file, out, (long) offset + frame.limit());
+            if (failing) {
+                failing = false;
+                LOG.log(Level.INFO, "The log in {0} can be written again", folder);
+            }
+            return true;
+        } catch (IOException e) {
+            if (!failing) {
+                failing = true;
+                LOG.log(Level.ERROR, "Cannot write " + file + "; acknowledging nothing until it works", e);
+            }
+            return false;
+        }
+    }
+
+    private FileChannel open(Path file) throws IOException {
+        if (channel == null || !file.equals(openFile)) {
+            closeFile();
+            channel = FileChannel.open(file, CREATE, WRITE);
+            Folders.sync(folder);
+            openFile = file;
+        }
+        return channel;
+    }
+
+    private void closeFile() throws IOException {
+        if (channel != null) {
+            openFile = null;
+            channel.close();
+        }
+    }
+
+    /** Deletes every segment up to this one, oldest first, so that a failure never leaves a gap. */
+    void deleteThrough(Segment segment) {
+        thread.execute(() -> {
+            long oldest = segment.number();
+            while (Files.exists(new Segment(folder, oldest - 1).file())) {
+                oldest--;
+            }
+            try {
+                for (long number = oldest; number <= segment.number(); number++) {
+                    Files.deleteIfExists(new Segment(folder, number).file());
+                    Folders.sync(folder);
+                }
+            } catch (IOException e) {
+                LOG.log(Level.WARNING, "Cannot delete old segments in " + folder, e);
+            }
+        });
+    }
+
+    /** Lets the write in flight finish, unless the disk hangs. */
+    @Override
+    public void close() throws IOException {
+        thread.shutdown();
+        try {
+            thread.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        if (thread.isTerminated()) {
+            closeFile();
+        }
+    }
+}

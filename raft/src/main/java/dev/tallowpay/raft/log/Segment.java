@@ -1,0 +1,118 @@
+package dev.tallowpay.raft.log;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.raft.wire.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One file of the log, and where in it are the entries that still count. Four bytes of memory an entry. */
+final class Segment {
+    private final Path file;
+    private final long number;
+    /** Includes the frame that is being written. */
+    private int bytes;
+
+    private long firstIndex;
+    private int[] offsets = new int[256];
+    private int count;
+
+    Segment(Path folder, long number) {
+        this.number = number;
+        file = folder.resolve("%016d.log".formatted(number));
+    }
+
+    Path file() {
+        return file;
+    }
+
+    long number() {
+        return number;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    void grewBy(int frameBytes) {
+        bytes += frameBytes;
+    }
+
+    int count() {
+        return count;
+    }
+
+    long lastIndex() {
+        return firstIndex + count - 1;
+    }
+
+    boolean holds(long index) {
+        return index >= firstIndex && index <= lastIndex();
+    }
+
+    void add(long index, int offset) {
+        if (count == 0) {
+            firstIndex = index;
+        } else if (count == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * count);
+        }
+        offsets[count++] = offset;
+    }
+
+    void forgetAfter(long index) {
+        count = Math.clamp(index - firstIndex + 1, 0, count);
+    }
+
+    /** Reads a run of written entries with one call to the disk; at least one, and about {@code maxBytes}. */
+    List<Entry> read(long from, long to, int maxBytes) {
+        int first = (int) (from - firstIndex);
+        int limit = (int) (Math.min(to, lastIndex()) - firstIndex) + 1;
+        int end = first + 1;
+        while (end < limit && offsets[end] - offsets[first] < maxBytes) {
+            end++;
+        }
+        try (FileChannel channel = FileChannel.open(file, READ)) {
+            int lastLength = read(channel, offsets[end - 1], 4).getInt(0);
+            int spanEnd = Math.clamp(
+                    (long) offsets[end - 1] + LogFormat.RECORD_HEADER_BYTES + lastLength,
+                    offsets[end - 1],
+bytes);
+            ByteBuffer span = read(channel, offsets[first], spanEnd - offsets[first]);
+            List<Entry> entries = new ArrayList<>(end - first);
+            for (int i = first; i < end; i++) {
+                entries.add(entry(span, offsets[i] - offsets[first], firstIndex + i));
+            }
+            return entries;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Entry entry(ByteBuffer span, int offset, long index) throws CorruptLogException {
+        if (!LogFormat.recordIntact(span, offset)) {
+            throw new CorruptLogException(file, "entry " + index + " fails its checksum");
+        }
+        LogFormat.Stored stored = LogFormat.record(span, offset);
+        return Entry.newBuilder()
+                .setTerm(stored.position().term())
+                .setPayload(ByteString.copyFrom(stored.payload()))
+                .build();
+    }
+
+    /** The bytes from the offset, fewer if the file ends first. */
+    private static ByteBuffer read(FileChannel channel, int offset, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        int read = 0;
+        while (buffer.hasRemaining() && read >= 0) {
+            read = channel.read(buffer, (long) offset + buffer.position());
+        }
+        return buffer.flip();
+    }
+}

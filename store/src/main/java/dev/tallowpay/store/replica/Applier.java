@@ -1,0 +1,156 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.state.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** The thread that owns the state machine. It does what it is given in order; any thread may give it work. */
+final class Applier {
+    private static final Reply FENCED = new Reply.Refused(Cause.EXPIRED);
+    private static final Reply IN_SNAPSHOT = new Reply.Unknown(Cause.UNAVAILABLE);
+
+    /**
+     * A committed entry.
+     *
+     * @param requests one for each command, if they wait for it at this replica; otherwise none
+     */
+    record Committed(long index, Entry entry, List<Request> requests) {}
+
+    /** Where the state machine stood after its latest work. */
+    record Progress(Position applied, long timeMillis, long durableIndex, boolean hasRoom) {}
+
+    private final StateMachine state;
+    /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
+    private final Executor thread = new ThreadPoolExecutor(
+            0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("apply").daemon().factory());
+
+    private final AtomicBoolean upkeepQueued = new AtomicBoolean();
+
+    private volatile Progress progress;
+    private boolean closed;
+
+    Applier(StateMachine state) {
+        this.state = state;
+        progress = progressOf(state, true);
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    /** Applies the entries, then answers the reads. The replies follow the order of the requests. */
+    void submit(List<Committed> entries, List<Request> reads, long logTimeMillis, Consumer<List<Reply>> done) {
+        execute(() -> {
+            List<Reply> replies = new ArrayList<>();
+            for (Committed committed : entries) {
+                apply(committed, replies);
+            }
+            long now = Math.max(logTimeMillis, state.appliedTimeMillis());
+            for (Request read : reads) {
+                replies.add(new Reply.Answer(state.read(read.call().body(), now)));
+            }
+            progress = progressOf(state, progress.hasRoom());
+            done.accept(replies);
+        });
+    }
+
+    private void apply(Committed committed, List<Reply> replies) {
+        int waiting = committed.requests().size();
+        if (committed.index() <= state.appliedIndex()) {
+            replies.addAll(Collections.nCopies(waiting, IN_SNAPSHOT));
+            return;
+        }
+        Batch batch = Fence.open(committed.entry().getPayload());
+        List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
+        for (int i = 0; i < batch.getCommandsCount(); i++) {
+            if (Fence.inTime(batch, i)) {
+                commands.add(batch.getCommands(i).toByteArray());
+            }
+        }
+        long time = Math.max(batch.getLogTimeMicros() / 1_000, state.appliedTimeMillis());
+        Iterator<byte[]> answers = state.apply(committed.index(), committed.entry().getTerm(), time, commands, waiting > 0)
+                .iterator();
+        for (int i = 0; i < waiting; i++) {
+            replies.add(Fence.inTime(batch, i) ? new Reply.Answer(answers.next()) : FENCED);
+        }
+    }
+
+    void upkeep() {
+        if (upkeepQueued.compareAndSet(false, true)) {
+            execute(() -> {
+                upkeepQueued.set(false);
+                progress = progressOf(state, state.maintain());
+            });
+        }
+    }
+
+    /** Blocks until the checkpoint is written, and returns its index. */
+    long checkpoint(Path folder) throws IOException {
+        CompletableFuture<Long> index = new CompletableFuture<>();
+        execute(() -> {
+            try {
+                index.complete(state.checkpoint(folder));
+            } catch (IOException e) {
+                index.completeExceptionally(e);
+            }
+        });
+        try {
+            return index.join();
+        } catch (CompletionException e) {
+            throw new IOException("no checkpoint", e);
+        }
+    }
+
+    void restore(Path folder, Consumer<Position> done) {
+        execute(() -> {
+            try {
+                state.restore(folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            progress = progressOf(state, true);
+            done.accept(progress.applied());
+        });
+    }
+
+    /** Work given after this is dropped. */
+    void close(Runnable done) {
+        execute(() -> {
+            closed = true;
+            state.close();
+            done.run();
+        });
+    }
+
+    private void execute(Runnable work) {
+        thread.execute(() -> {
+            if (!closed) {
+                Fatal.ifThrows(work);
+            }
+        });
+    }
+
+    private static Progress progressOf(StateMachine state, boolean hasRoom) {
+        Position applied = new Position(state.appliedIndex(), state.appliedTerm());
+        return new Progress(applied, state.appliedTimeMillis(), state.durableIndex(), hasRoom);
+    }
+}

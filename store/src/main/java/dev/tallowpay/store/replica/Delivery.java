@@ -1,0 +1,106 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.raft.Storage;
+import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.rpc.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Hands committed entries and confirmed reads to the apply thread, and its results to the callers. */
+final class Delivery {
+    private static final int JOB_BYTES = 512 << 10;
+    private static final int JOB_ENTRIES = 4_096;
+
+    /** One runs while the next waits. Meanwhile work gathers in the log, and so into larger jobs. */
+    private static final int MAX_JOBS = 2;
+
+    private final Storage log;
+    private final Applier applier;
+    private final Writes writes;
+    private final Reads reads;
+    private final Backlog backlog;
+    private final Clock clock;
+    private final Executor loop;
+
+    /** For each job in flight, since when its oldest entry has been waiting. */
+    private final ArrayDeque<Long> jobs = new ArrayDeque<>();
+
+    private long delivered;
+    private boolean behind;
+    /** While behind: the commit index at {@link #behindSince}, which was the first sight of it. */
+    private long behindThrough;
+
+    private long behindSince;
+
+    Delivery(Storage log, Applier applier, Writes writes, Reads reads, Backlog backlog, Clock clock, Executor loop) {
+        this.log = log;
+        this.applier = applier;
+        this.writes = writes;
+        this.reads = reads;
+        this.backlog = backlog;
+        this.clock = clock;
+        this.loop = loop;
+        delivered = applier.progress().applied().index();
+    }
+
+    long delivered() {
+        return delivered;
+    }
+
+    /** Whether the last call to {@link #deliver} had to leave committed entries in the log. */
+    boolean behind() {
+        return behind;
+    }
+
+    /** For how long the oldest committed entry that is not yet applied has been waiting. */
+    long lagNanos() {
+        return jobs.isEmpty() ? 0 : clock.nanos() - jobs.getFirst();
+    }
+
+    /** The state machine was replaced by a snapshot at this index. */
+    void restartAfter(long index) {
+        delivered = index;
+    }
+
+    void deliver(long commit, long logTimeMillis) {
+        long now = clock.nanos();
+        if (!behind || delivered >= behindThrough) {
+            behindSince = now;
+            behindThrough = commit;
+        }
+        if (jobs.size() < MAX_JOBS) {
+            List<Applier.Committed> entries = applier.progress().hasRoom() ? takeEntries(commit) : List.of();
+            List<Request> ready = reads.takeReady(delivered, now);
+            if (!entries.isEmpty() || !ready.isEmpty()) {
+                jobs.addLast(behindSince);
+                applier.submit(
+                        entries, ready, logTimeMillis, replies -> loop.execute(() -> finish(entries, ready, replies)));
+            }
+        }
+        behind = delivered < commit;
+    }
+
+    private List<Applier.Committed> takeEntries(long commit) {
+        List<Applier.Committed> entries = new ArrayList<>();
+        for (Entry entry : log.read(delivered + 1, Math.min(commit, delivered + JOB_ENTRIES), JOB_BYTES)) {
+            delivered++;
+            entries.add(new Applier.Committed(delivered, entry, writes.take(delivered, entry.getTerm())));
+        }
+        return entries;
+    }
+
+    private void finish(List<Applier.Committed> entries, List<Request> ready, List<Reply> replies) {
+        // Nearly all of this is other requests' work: one alone is applied in microseconds.
+        long waited = clock.nanos() - jobs.removeFirst();
+        List<Request> requests = new ArrayList<>(replies.size());
+        entries.forEach(committed -> requests.addAll(committed.requests()));
+        requests.addAll(ready);
+        for (int i = 0; i < requests.size(); i++) {
+            requests.get(i).queued(waited);
+            backlog.reply(requests.get(i), replies.get(i));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.fence.LogClock;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Messenger;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.state.StateMachine;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when this replica takes requests, and when those that have gathered go to the followers. */
+final class Intake {
+    /**
+     * The least time between two rounds of replication. A round costs three syncs and a dozen wake-ups
+     * whatever it carries, so this caps that cost. A request that finds the shard idle does not wait.
+     */
+    private static final long ROUND_SPACING_NANOS = 2_000_000;
+
+    /** An entry that ends with the largest write must still fit into a message. */
+    private static final int MAX_WRITE_BYTES = Messenger.MAX_BYTES / 2;
+
+    private final Raft raft;
+    private final Applier applier;
+    private final Writes writes;
+    private final Reads reads;
+    private final Backlog backlog;
+    private final Loop loop;
+    private final Runnable wake;
+
+    /** The term that the requests in progress belong to, or 0. */
+    private long ledTerm;
+    /** Set once this leader has applied all that earlier leaders wrote, and so knows the log's time. */
+    private @Nullable LogClock clock;
+
+    private long nextRoundAt;
+    private boolean timerSet;
+    private boolean closed;
+
+    /** {@code wake} asks for another call to {@link #startRound}. */
+    Intake(Raft raft, Applier applier, Writes writes, Reads reads, Backlog backlog, Loop loop, Runnable wake) {
+        this.raft = raft;
+        this.applier = applier;
+        this.writes = writes;
+        this.reads = reads;
+        this.backlog = backlog;
+        this.loop = loop;
+        this.wake = wake;
+        nextRoundAt = loop.nanos();
+    }
+
+    boolean open() {
+        return clock != null && !closed && raft.term() == ledTerm && raft.serving();
+    }
+
+    long logTimeMillis() {
+        return clock == null ? 0 : clock.microsAt(loop.nanos()) / 1_000;
+    }
+
+    void take(Request request) {
+        boolean write = StateMachine.isWrite(request.call().body());
+        boolean fits = !write || (request.bytes() <= MAX_WRITE_BYTES && applier.progress().hasRoom());
+        if (!open()) {
+            request.done().accept(new Reply.Refused(Cause.UNAVAILABLE));
+        } else if (!fits || !backlog.admit(request)) {
+            request.done().accept(new Reply.Refused(Cause.OVERLOADED));
+        } else if (write) {
+            writes.add(request);
+        } else {
+            reads.add(request);
+        }
+    }
+
+    /** Whether the term in which requests were taken is over for this replica. */
+    boolean deposed() {
+        return ledTerm != 0 && (raft.term() != ledTerm || raft.state() != Raft.State.LEADER);
+    }
+
+    /** Forgets the term. Writes that are not with the state machine by now are unknown. */
+    void resign() {
+        writes.abandonProposed();
+        ledTerm = 0;
+        clock = null;
+    }
+
+    void startRound() {
+        Applier.Progress progress = applier.progress();
+        if (clock == null && raft.serving() && progress.applied().index() >= raft.openingIndex()) {
+            ledTerm = raft.term();
+            clock = new LogClock(progress.timeMillis() * 1_000, loop.nanos());
+        }
+        if (clock == null || !open()) {
+            writes.refuseWaiting();
+            reads.refuseWaiting();
+        } else if (writes.canPropose() || reads.needRound()) {
+            long now = loop.nanos();
+            if (now - nextRoundAt >= 0) {
+                nextRoundAt = now + ROUND_SPACING_NANOS;
+                writes.propose(clock);
+                reads.beginRound();
+            } else if (!timerSet) {
+                timerSet = true;
+                loop.after(Duration.ofNanos(nextRoundAt - now), () -> {
+                    timerSet = false;
+                    wake.run();
+                });
+            }
+        }
+    }
+
+    /** Sends off what has gathered, and takes nothing more. */
+    void close() {
+        nextRoundAt = loop.nanos();
+        startRound();
+        closed = true;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tallowpay.store.replica;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** The replicas of this node's shard, by their numbers within the group. */
+final class Peers {
+    private final Node node;
+    private final List<Peer> replicas;
+
+    Peers(Node node) {
+        this.node = node;
+        replicas = node.roster().replicas(shard());
+    }
+
+    int shard() {
+        return node.self().index() / Roster.REPLICAS;
+    }
+
+    int self() {
+        return node.self().index() % Roster.REPLICAS;
+    }
+
+    /** A replica's number is its zone, so this spreads the shards' leaders over the zones. */
+    int preferredLeader() {
+        return shard() % Roster.REPLICAS;
+    }
+
+    boolean send(int to, Message message) {
+        return node.messenger().send(replicas.get(to), message.toByteArray());
+    }
+
+    void onMessage(BiConsumer<Integer, Message> receiver) {
+        node.messenger().onMessage((peer, bytes) -> {
+            int from = replicas.indexOf(peer);
+            if (from >= 0) {
+                receiver.accept(from, parse(bytes));
+            }
+        });
+    }
+
+    private static Message parse(byte[] bytes) {
+        try {
+            return Message.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("malformed message from a replica", e);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.rpc.Cause;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leader's reads, until it is safe to answer them: a follower has confirmed the leadership since they
+ * arrived, and all that was committed by then is ahead of them on the way to the state machine.
+ */
+final class Reads {
+    private record Round(long number, long commitIndex, List<Request> reads) {}
+
+    private final Raft raft;
+    private final Backlog backlog;
+    private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+    private List<Request> waiting = new ArrayList<>();
+
+    Reads(Raft raft, Backlog backlog) {
+        this.raft = raft;
+        this.backlog = backlog;
+    }
+
+    void add(Request read) {
+        waiting.add(read);
+    }
+
+    boolean needRound() {
+        return !waiting.isEmpty();
+    }
+
+    /** All the waiting reads share one round trip. */
+    void beginRound() {
+        if (needRound()) {
+            rounds.addLast(new Round(raft.beginReadRound(), raft.commitIndex(), waiting));
+            waiting = new ArrayList<>();
+        }
+    }
+
+    /** The reads that may be answered from the state at {@code index} or later. */
+    List<Request> takeReady(long index, long nanos) {
+        List<Request> ready = new ArrayList<>();
+        while (!rounds.isEmpty()
+                && rounds.getFirst().number() <= raft.confirmedReadRound()
+                && rounds.getFirst().commitIndex() <= index) {
+            for (Request read : rounds.removeFirst().reads()) {
+                if (read.expiredAt(nanos)) {
+                    backlog.refuse(read, Cause.EXPIRED);
+                } else {
+                    ready.add(read);
+                }
+            }
+        }
+        return ready;
+    }
+
+    void refuseWaiting() {
+        List<Request> reads = waiting;
+        waiting = new ArrayList<>();
+        reads.forEach(read -> backlog.refuse(read, Cause.UNAVAILABLE));
+    }
+
+    /** Round numbers mean nothing outside the term that they were taken in. */
+    void abandonRounds() {
+        while (!rounds.isEmpty()) {
+            rounds.removeFirst().reads().forEach(read -> backlog.refuse(read, Cause.UNAVAILABLE));
+        }
+    }
+}

@@ -1,0 +1,284 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Host;
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.log.FileLog;
+import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.state.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one shard: the Raft core, joined to the node's loop, the log's thread and the apply thread.
+ *
+ * <p>Every event only records itself. Once a turn of the loop, {@link #advance} acts on all of them together:
+ * {@link Intake} makes entries of what has gathered, the core replicates them, and {@link Delivery} takes what
+ * is committed to the state machine and answers the callers.
+ */
+public final class Replica implements Role {
+    private static final System.Logger LOG = System.getLogger(Replica.class.getName());
+
+    /** Kept so that a replica that was away briefly needs no snapshot. */
+    private static final int KEEP_SEGMENTS = 16;
+
+    /** Kept at most for a peer that is catching up; beyond that it must start again from a snapshot. */
+    private static final int MAX_SEGMENTS = 256;
+
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Stopping(boolean led, long term, long giveUpAt, Runnable stopped) {}
+
+    private final Node node;
+    private final Loop loop;
+    private final Peers peers;
+    private final FileLog log;
+    private final Applier applier;
+    private final Raft raft;
+    private final Backlog backlog = new Backlog();
+    private final Reads reads;
+    private final Intake intake;
+    private final Delivery delivery;
+    private final Snapshots snapshots;
+    private final Starvation starvation;
+    private final ReplicaMetrics metrics;
+    private final Runnable advance = () -> Fatal.ifThrows(this::advance);
+
+    private Raft.State role = Raft.State.REJOINING;
+    private Standing standing = Standing.STANDBY;
+    private long ticks;
+    private boolean ticked;
+    private boolean advanceDue;
+    private @Nullable Stopping stopping;
+    private boolean closed;
+
+    private Replica(Node node, StoreSettings settings, StateMachine state, int segmentBytes) throws IOException {
+        this.node = node;
+        loop = node.loop();
+        peers = new Peers(node);
+        log = FileLog.open(settings.dataDir().resolve("log"), segmentBytes, settings.disk(), this::post);
+        applier = new Applier(state);
+        raft = new Raft(
+                new RaftConfig(peers.self(), peers.preferredLeader(), settings.witnesses()),
+                log,
+                applier.progress().applied(),
+                new RaftHost(),
+                new SplittableRandom(new SecureRandom().nextLong()));
+        metrics = new ReplicaMetrics(node.metrics());
+        Writes writes = new Writes(node, raft, backlog, metrics);
+        reads = new Reads(raft, backlog);
+        intake = new Intake(raft, applier, writes, reads, backlog, loop, this::wake);
+        delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::post);
+        Path transfers = settings.dataDir().resolve("snapshots");
+        Folders.delete(transfers);
+        Folders.create(transfers);
+        snapshots = new Snapshots(
+                transfers,
+                applier,
+                this::post,
+                (to, message) -> peers.send(to, message.setTerm(raft.term()).build()),
+                this::restored);
+        starvation = new Starvation(loop.nanos());
+    }
+
+    /** Call on the loop. The replica takes over the state machine. */
+    public static Replica start(Node node, StoreSettings settings, StateMachine state, int segmentBytes)
+            throws IOException {
+        Replica replica = new Replica(node, settings, state, segmentBytes);
+        replica.listen();
+        return replica;
+    }
+
+    private void listen() {
+        node.serve((call, done) -> {
+            intake.take(new Request(call, done));
+            wake();
+        });
+        peers.onMessage((from, message) -> handle(() -> {
+            raft.receive(from, message);
+            snapshots.receive(from, message);
+        }));
+        loop.every(Raft.TICK, () -> handle(this::tick));
+    }
+
+    /** Brings an event from another thread to the loop. */
+    private void post(Runnable event) {
+        loop.execute(() -> handle(event));
+    }
+
+    private void handle(Runnable event) {
+        if (!closed) {
+            Fatal.ifThrows(event);
+            wake();
+        }
+    }
+
+    private void wake() {
+        if (!advanceDue) {
+            advanceDue = true;
+            loop.atEndOfTurn(advance);
+        }
+    }
+
+    private void advance() {
+        advanceDue = false;
+        if (closed) {
+            return;
+        }
+        if (intake.deposed()) {
+            reads.abandonRounds();
+            delivery.deliver(raft.commitIndex(), 0);
+            intake.resign();
+        }
+        intake.startRound();
+        raft.flush();
+        // Nobody waits for a follower's state, so it applies once a tick, which saves wake-ups.
+        if (ticked || raft.state() == Raft.State.LEADER || delivery.behind()) {
+            ticked = false;
+            delivery.deliver(raft.commitIndex(), intake.logTimeMillis());
+        }
+        announce();
+        if (stopping != null) {
+            continueStopping(stopping);
+        }
+    }
+
+    private void tick() {
+        ticked = true;
+        starvation.tick(loop.nanos());
+        raft.tick();
+        if (++ticks % 2 == 0) {
+            applier.upkeep();
+            compact();
+            metrics.publish(currentStatus());
+        }
+    }
+
+    private void compact() {
+        long own = Math.min(applier.progress().durableIndex(), delivery.delivered());
+        log.compact(Math.min(own, Math.min(raft.neededAfter(), snapshots.neededAfter())), KEEP_SEGMENTS);
+        log.compact(own, MAX_SEGMENTS);
+    }
+
+    private void restored(Position position) {
+        LOG.log(Level.INFO, "Installed a snapshot at {0}", position);
+        raft.restored(position);
+        delivery.restartAfter(position.index());
+        metrics.snapshotInstalled();
+    }
+
+    private void announce() {
+        Standing now = stopping != null ? Standing.DRAINING : intake.open() ? Standing.SERVING : Standing.STANDBY;
+        if (now != standing) {
+            standing = now;
+            node.advertise(now);
+        }
+        if (raft.state() != role) {
+            role = raft.state();
+            LOG.log(Level.INFO, "Shard {0}: {1} in term {2}", peers.shard(), role, raft.term());
+            metrics.publish(currentStatus());
+        }
+    }
+
+    /** Only once the replica has rejoined is it safe to restart another of its shard. */
+    @Override
+    public boolean ready() {
+        return role != Raft.State.REJOINING;
+    }
+
+    @Override
+    public Map<String, Object> status() {
+        return currentStatus().toMap();
+    }
+
+    private ReplicaStatus currentStatus() {
+        Applier.Progress progress = applier.progress();
+        long applied = progress.applied().index();
+        return new ReplicaStatus(
+                raft.state(),
+                raft.term(),
+                raft.commitIndex(),
+                applied,
+                Math.max(0, raft.groupCommitIndex() - applied),
+                backlog.requests(),
+                log.bytes(),
+                log.failing() || !progress.hasRoom(),
+                snapshots.fetching());
+    }
+
+    @Override
+    public void stop(Runnable stopped) {
+        handle(() -> {
+            long giveUpAt = loop.nanos() + HANDOVER_TIMEOUT.toNanos();
+            stopping = new Stopping(raft.state() == Raft.State.LEADER, raft.term(), giveUpAt, stopped);
+            intake.close();
+            raft.retire();
+        });
+    }
+
+    /** A leader stays until an entry of its heir arrives: the heir may need its vote. */
+    private void continueStopping(Stopping stop) {
+        raft.retire();
+        boolean replaced = !stop.led() || log.last().term() > stop.term();
+        if ((replaced && backlog.requests() == 0) || loop.nanos() - stop.giveUpAt() >= 0) {
+            closed = true;
+            reads.abandonRounds();
+            intake.resign();
+            snapshots.close();
+            applier.close(() -> {
+                closeLog();
+                loop.execute(stop.stopped());
+            });
+        }
+    }
+
+    private void closeLog() {
+        try {
+            log.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class RaftHost implements Host {
+        private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
+
+        @Override
+        public long nanos() {
+            return loop.nanos();
+        }
+
+        @Override
+        public boolean send(int to, Message message) {
+            return peers.send(to, message);
+        }
+
+        @Override
+        public void needsSnapshot(int source) {
+            snapshots.fetchFrom(source);
+        }
+
+        /** A leader's apply queue is load, which would follow the leadership, so only a follower's counts. */
+        @Override
+        public long delayNanos() {
+            if (!applier.progress().hasRoom()) {
+                return WITHOUT_ROOM_NANOS;
+            }
+            return Math.max(starvation.nanos(), role == Raft.State.LEADER ? 0 : delivery.lagNanos());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.ToDoubleFunction;
+
+/** A replica's metrics. Gauges show the status of the last tick, so a scrape never touches the loop. */
+final class ReplicaMetrics {
+    private static final String PREFIX = "tallowpay_store_";
+
+    private final PrometheusRegistry registry;
+    private final Counter entries;
+    private final Counter commands;
+    private final Counter snapshots;
+    private volatile ReplicaStatus status = ReplicaStatus.STARTING;
+
+    ReplicaMetrics(PrometheusRegistry registry) {
+        this.registry = registry;
+        entries = counter("proposed_entries_total", "Log entries that this replica appended as leader.");
+        commands = counter("proposed_commands_total", "Commands in those entries.");
+        snapshots = counter("snapshots_installed_total", "Times that the state was rebuilt from a peer's.");
+        gauge("leader", "1 if this replica leads its shard.", now -> flag(now.role() == Raft.State.LEADER));
+        gauge("rejoining", "1 until this replica has caught up after its start.", now -> flag(now.role() == Raft.State.REJOINING));
+        gauge("term", "The Raft term. It rises with each election.", ReplicaStatus::term);
+        gauge("commit_index", "The last entry here that is known to be committed.", ReplicaStatus::commit);
+        gauge("applied_index", "The last entry applied to the state.", ReplicaStatus::applied);
+        gauge("lag_entries", "Entries committed in the shard and not yet applied here.", ReplicaStatus::lag);
+        gauge("backlog_requests", "Requests taken and not yet answered.", ReplicaStatus::backlog);
+        gauge("log_bytes", "The size of the log on disk.", ReplicaStatus::logBytes);
+        gauge("disk_failing", "1 while the log or the state cannot be written.", now -> flag(now.diskFailing()));
+    }
+
+    void publish(ReplicaStatus latest) {
+        status = latest;
+    }
+
+    void proposed(int commandCount) {
+        entries.inc();
+        commands.inc(commandCount);
+    }
+
+    void snapshotInstalled() {
+        snapshots.inc();
+    }
+
+    private Counter counter(String name, String help) {
+        return Counter.builder().name(PREFIX + name).help(help).withoutExemplars().register(registry);
+    }
+
+    private void gauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .callback(callback -> callback.call(value.applyAsDouble(status)))
+                .register(registry);
+    }
+
+    private static double flag(boolean value) {
+        return value ? 1 : 0;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What an operator sees of a replica.
+ *
+ * @param lag entries committed in the shard, as far as this replica has heard, and not yet applied here
+ */
+record ReplicaStatus(
+        Raft.State role,
+        long term,
+        long commit,
+        long applied,
+        long lag,
+        int backlog,
+        long logBytes,
+        boolean diskFailing,
+        boolean fetchingSnapshot) {
+    static final ReplicaStatus STARTING = new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false);
+
+    Map<String, Object> toMap() {
+        Map<String, Object> facts = new LinkedHashMap<>();
+        facts.put("role", role.name().toLowerCase(Locale.ROOT));
+        facts.put("term", term);
+        facts.put("commit", commit);
+        facts.put("applied", applied);
+        facts.put("lag", lag);
+        facts.put("backlog", backlog);
+        facts.put("log_bytes", logBytes);
+        facts.put("disk_failing", diskFailing);
+        facts.put("fetching_snapshot", fetchingSnapshot);
+        return facts;
+    }
+}

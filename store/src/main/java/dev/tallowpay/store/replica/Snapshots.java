@@ -1,0 +1,70 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.snapshot.SnapshotFetcher;
+import dev.tallowpay.raft.snapshot.SnapshotSource;
+import dev.tallowpay.raft.wire.Message;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Connects snapshot transfers, in both directions, to the loop and the state machine. */
+final class Snapshots implements AutoCloseable {
+    private final List<SnapshotSource> sources;
+    private final SnapshotFetcher fetcher;
+
+    /** Both callbacks run on the loop. */
+    Snapshots(
+            Path folder,
+            Applier applier,
+            Executor loop,
+            BiConsumer<Integer, Message.Builder> send,
+            Consumer<Position> restored) {
+        sources = IntStream.range(0, RaftConfig.REPLICAS)
+                .mapToObj(peer -> new SnapshotSource(
+                        folder.resolve("to-" + peer),
+                        applier::checkpoint,
+                        chunk -> loop.execute(() -> send.accept(peer, Message.newBuilder().setChunk(chunk)))))
+                .toList();
+        fetcher = new SnapshotFetcher(
+                folder.resolve("incoming"),
+                (peer, request) -> loop.execute(() -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
+                fetched -> {
+                    CompletableFuture<Position> installed = new CompletableFuture<>();
+                    applier.restore(fetched, installed::complete);
+                    installed.thenAcceptAsync(restored, loop).join();
+                });
+    }
+
+    void fetchFrom(int source) {
+        fetcher.fetchFrom(source);
+    }
+
+    boolean fetching() {
+        return fetcher.active();
+    }
+
+    void receive(int from, Message message) {
+        if (message.hasChunkRequest()) {
+            sources.get(from).onRequest(message.getChunkRequest());
+        } else if (message.hasChunk()) {
+            fetcher.onChunk(message.getChunk());
+        }
+    }
+
+    /** A peer that is fetching from here will need the log after this index. */
+    long neededAfter() {
+        return sources.stream().mapToLong(SnapshotSource::neededAfter).min().orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        fetcher.close();
+        sources.forEach(SnapshotSource::close);
+    }
+}

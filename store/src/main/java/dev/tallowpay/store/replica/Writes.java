@@ -1,0 +1,118 @@
+package dev.tallowpay.store.replica;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.fence.LogClock;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.WorkObserver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leader's writes, from arrival to commit. One that is still waiting can be refused. One that is in the log
+ * cannot: if leadership is lost, the next leader may yet commit it.
+ */
+final class Writes {
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+    /** More would not make a slow disk faster, and would leave more writes unknown when a leader fails. */
+    private static final int MAX_UNCOMMITTED_ENTRIES = 4;
+
+    private record Proposal(long index, long term, List<Request> requests) {}
+
+    private final Node node;
+    private final Raft raft;
+    private final Backlog backlog;
+    private final ReplicaMetrics metrics;
+    private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
+
+    /** How many of the waiting writes did not fit into the last entry. */
+    private int passedOver;
+
+    private long lastProposedAt;
+
+    Writes(Node node, Raft raft, Backlog backlog, ReplicaMetrics metrics) {
+        this.node = node;
+        this.raft = raft;
+        this.backlog = backlog;
+        this.metrics = metrics;
+    }
+
+    void add(Request write) {
+        waiting.addLast(write);
+    }
+
+    boolean canPropose() {
+        return !waiting.isEmpty()
+                && raft.hasRoom()
+                && (proposed.isEmpty() || proposed.getLast().index() - raft.commitIndex() < MAX_UNCOMMITTED_ENTRIES);
+    }
+
+    /** Turns the waiting writes into as few entries as may be in flight. */
+    void propose(LogClock clock) {
+        while (canPropose()) {
+            proposeEntry(clock);
+        }
+    }
+
+    private void proposeEntry(LogClock clock) {
+        chargePassedOver();
+        Fence fence = new Fence(clock);
+        List<Request> requests = new ArrayList<>();
+        for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
+            Request write = waiting.removeFirst();
+            CallContext context = write.call().context();
+            long now = node.loop().nanos();
+            if (write.expiredAt(now)) {
+                backlog.refuse(write, Cause.EXPIRED);
+                continue;
+            }
+            node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);
+            fence.add(UnsafeByteOperations.unsafeWrap(write.call().body()), context.deadline().nanos());
+            requests.add(write);
+            bytes += write.bytes();
+        }
+        passedOver = waiting.size();
+        if (!requests.isEmpty()) {
+            proposed.addLast(new Proposal(raft.propose(fence.seal(node.loop()::nanos)), raft.term(), requests));
+            metrics.proposed(requests.size());
+        }
+    }
+
+    /** Waiting for the next entry is the disk's pace. Waiting because that entry was full is queueing. */
+    private void chargePassedOver() {
+        long now = node.loop().nanos();
+        long waited = now - lastProposedAt;
+        waiting.stream().limit(passedOver).forEach(write -> write.queued(waited));
+        lastProposedAt = now;
+    }
+
+    /** The requests that wait for this committed entry. Another leader's entry at the same index has none. */
+    List<Request> take(long index, long term) {
+        Proposal next = proposed.peekFirst();
+        return next != null && next.index() == index && next.term() == term
+                ? proposed.removeFirst().requests()
+                : List.of();
+    }
+
+    void refuseWaiting() {
+        passedOver = 0;
+        while (!waiting.isEmpty()) {
+            backlog.refuse(waiting.removeFirst(), Cause.UNAVAILABLE);
+        }
+    }
+
+    void abandonProposed() {
+        while (!proposed.isEmpty()) {
+            for (Request write : proposed.removeFirst().requests()) {
+                backlog.reply(write, new Reply.Unknown(Cause.UNAVAILABLE));
+            }
+        }
+    }
+}

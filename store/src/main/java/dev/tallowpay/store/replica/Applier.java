@@ -47,6 +47,7 @@ final class Applier {
 
     private volatile Progress progress;
     private boolean closed;
+    private boolean failed;
 
     Applier(StateMachine state) {
         this.state = state;
@@ -141,10 +142,13 @@ final class Applier {
         });
     }
 
+    /** A failure goes to the process's uncaught-exception handler, and nothing is applied on top of it. */
     private void execute(Runnable work) {
         thread.execute(() -> {
-            if (!closed) {
-                Fatal.ifThrows(work);
+            if (!closed && !failed) {
+                failed = true;
+                work.run();
+                failed = false;
             }
         });
     }

@@ -56,7 +56,6 @@ public final class Replica implements Role {
     private final Snapshots snapshots;
     private final Starvation starvation;
     private final ReplicaMetrics metrics;
-    private final Runnable advance = () -> Fatal.ifThrows(this::advance);
 
     private Raft.State role = Raft.State.REJOINING;
     private Standing standing = Standing.STANDBY;
@@ -122,7 +121,7 @@ public final class Replica implements Role {
 
     private void handle(Runnable event) {
         if (!closed) {
-            Fatal.ifThrows(event);
+            event.run();
             wake();
         }
     }
@@ -130,7 +129,7 @@ public final class Replica implements Role {
     private void wake() {
         if (!advanceDue) {
             advanceDue = true;
-            loop.atEndOfTurn(advance);
+            loop.atEndOfTurn(this::advance);
         }
     }
 

@@ -1,0 +1,129 @@
+package dev.tallowpay.raft.sim;
+
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.Witnesses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Three simulated machines, their network, and clients that write to and read from all of them. */
+final class Group {
+    static final int PREFERRED = 0;
+
+    private final World world;
+    private final Network network;
+    private final Judge judge = new Judge();
+    private final List<Machine> machines = new ArrayList<>();
+    private final double clockSkew;
+
+    private boolean clientsActive = true;
+    private double pausesInAppend;
+    private long snapshots;
+
+    /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
+    Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf) {
+        world = new World(seed);
+        network = new Network(world);
+        this.clockSkew = clockSkew;
+        for (int self = 0; self < RaftConfig.REPLICAS; self++) {
+            machines.add(new Machine(this, new RaftConfig(self, PREFERRED, witnessesOf.apply(self))));
+        }
+        machines.forEach(Machine::backUp);
+        machines.forEach(Machine::start);
+        request();
+    }
+
+    /** A group that has elected its preferred leader and taken writes for a while. */
+    static Group running(long seed) {
+        Group group = new Group(seed, 0, self -> Witnesses.ALL);
+        group.world.runFor(1_000 + seed % 50);
+        return group;
+    }
+
+    private void request() {
+        long mustSee = judge.lastObserved();
+        for (Machine machine : clientsActive ? machines : List.<Machine>of()) {
+            if (world.chance(0.7)) {
+                machine.deliver(server -> server.application().write(world.between(1, 2_000), () -> {
+                    if (world.chance(pausesInAppend)) {
+                        server.skipClock(world.between(1, 4_000));
+                    }
+                }));
+            } else {
+                machine.deliver(server -> server.application().read(mustSee));
+            }
+        }
+        world.after(world.between(1, 40), this::request);
+    }
+
+    World world() {
+        return world;
+    }
+
+    Network network() {
+        return network;
+    }
+
+    Judge judge() {
+        return judge;
+    }
+
+    double clockSkew() {
+        return clockSkew;
+    }
+
+    List<Machine> machines() {
+        return machines;
+    }
+
+    Machine machine(int number) {
+        return machines.get(number);
+    }
+
+    void setClientsActive(boolean active) {
+        clientsActive = active;
+    }
+
+    void setPausesInAppend(double probability) {
+        pausesInAppend = probability;
+    }
+
+    void countSnapshot() {
+        snapshots++;
+    }
+
+    long snapshots() {
+        return snapshots;
+    }
+
+    List<Integer> leaders() {
+        return machines.stream()
+                .filter(machine -> machine.is(Raft.State.LEADER))
+                .map(machines::indexOf)
+                .toList();
+    }
+
+    /** The longest time without an acknowledged write, in the next {@code millis}. */
+    long longestOutageMillis(long millis) {
+        long longest = 0;
+        long quiet = 0;
+        for (long elapsed = 0; elapsed < millis; elapsed++) {
+            long before = judge.lastAcknowledgedWrite();
+            world.runFor(1);
+            quiet = judge.lastAcknowledgedWrite() > before ? 0 : quiet + 1;
+            longest = Math.max(longest, quiet);
+        }
+        return longest;
+    }
+
+    /** Stops the clients, and requires that all three replicas end with every acknowledged write. */
+    void settle() {
+        clientsActive = false;
+        world.runFor(3_000);
+        for (Machine machine : machines) {
+            Judge.require(!machine.is(Raft.State.REJOINING), "a replica never rejoined");
+            machine.deliver(server -> judge.holdsEveryWrite(server.application().state()));
+        }
+    }
+}

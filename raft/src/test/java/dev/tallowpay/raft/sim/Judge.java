@@ -1,0 +1,101 @@
+package dev.tallowpay.raft.sim;
+
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Sees everything, forgets nothing, and throws at the first broken promise. */
+final class Judge {
+    static final String LOST_WRITE = "an acknowledged write was lost";
+
+    /** The state after each index, as first applied anywhere. */
+    private final List<AppState> history = new ArrayList<>(List.of(AppState.EMPTY));
+
+    private final Map<Long, String> leaders = new HashMap<>();
+    private final Set<Long> late = new HashSet<>();
+    private final Set<Long> applied = new HashSet<>();
+    private long lastAcknowledgedWrite;
+    private long lastObserved;
+    private long commands;
+    private long reads;
+
+    long nextCommand() {
+        return ++commands;
+    }
+
+    void leads(long term, String process) {
+        require(leaders.computeIfAbsent(term, unused -> process).equals(process), "two leaders in term " + term);
+    }
+
+    /** The command's deadline had passed, on its leader's clock, when it was appended. */
+    void appendedLate(long command) {
+        late.add(command);
+    }
+
+    void applied(AppState before, Batch batch, AppState after) {
+        int index = (int) after.position().index();
+        if (index < history.size()) {
+            require(
+                    history.get(index).equals(after),
+                    (index <= lastAcknowledgedWrite ? LOST_WRITE : "replicas diverged") + " at index " + index);
+            return;
+        }
+        history.add(after);
+        require(batch.getCommandsCount() == 0 || batch.getLogTimeMicros() >= before.timeMicros(), "log time went back");
+        for (int i = 0; i < batch.getCommandsCount(); i++) {
+            long command = Long.parseLong(batch.getCommands(i).toStringUtf8());
+            if (Fence.inTime(batch, i)) {
+                require(!late.contains(command), "a command took effect after its deadline");
+                require(applied.add(command), "a command took effect twice");
+            }
+        }
+    }
+
+    void acknowledged(long index) {
+        lastAcknowledgedWrite = Math.max(lastAcknowledgedWrite, index);
+        lastObserved = Math.max(lastObserved, index);
+    }
+
+    /** A read that begins now must see at least this index: some client already has. */
+    long lastObserved() {
+        return lastObserved;
+    }
+
+    void read(long mustSee, AppState seen) {
+        require(seen.position().index() >= mustSee, "a read was stale");
+        lastObserved = Math.max(lastObserved, seen.position().index());
+        reads++;
+    }
+
+    void holdsEveryWrite(AppState state) {
+        int index = (int) state.position().index();
+        require(index >= lastAcknowledgedWrite && history.get(index).equals(state), LOST_WRITE + " in the end");
+    }
+
+    long lastAcknowledgedWrite() {
+        return lastAcknowledgedWrite;
+    }
+
+    long reads() {
+        return reads;
+    }
+
+    long fenced() {
+        return late.size();
+    }
+
+    long elections() {
+        return leaders.size();
+    }
+
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new AssertionError(otherwise);
+        }
+    }
+}

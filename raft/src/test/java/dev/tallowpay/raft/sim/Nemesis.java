@@ -1,0 +1,94 @@
+package dev.tallowpay.raft.sim;
+
+import dev.tallowpay.raft.RaftConfig;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Draws faults at random. Each seed has its own pace and its own subset of the faults: with all of them all the
+ * time the group is mostly down, and a group that is down breaks no promise.
+ */
+final class Nemesis {
+    private final Group group;
+    private final World world;
+    private final List<Runnable> faults = new ArrayList<>();
+    private long disksLost;
+
+    Nemesis(Group group) {
+        this.group = group;
+        world = group.world();
+        List<Runnable> all = List.of(
+                () -> restartLater(victim()),
+                () -> group.machines().forEach(this::restartLater),
+                () -> victim().freeze(world.between(10, 3_000)),
+                () -> victim().stallDisk(world.between(10, 3_000)),
+                () -> victim().slowDisk(world.between(0.1, 200)),
+                () -> victim().deliver(server -> server.raft().retire()),
+                () -> cutForAWhile(() -> group.network().isolate(number())),
+                () -> cutForAWhile(() -> group.network().cut(number(), world.random().nextInt(RaftConfig.REPLICAS))),
+                () -> group.network().setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
+                () -> group.setPausesInAppend(world.random().nextDouble(0.05)),
+                () -> loseDisk(true),
+                () -> loseDisk(false));
+        while (faults.size() < 2) {
+            all.stream().filter(fault -> world.chance(0.6)).forEach(faults::add);
+        }
+    }
+
+    long disksLost() {
+        return disksLost;
+    }
+
+    void strike(int times) {
+        double slowestMillis = 100 * Math.pow(20, world.random().nextDouble());
+        for (int i = 0; i < times; i++) {
+            world.runFor(world.between(1, slowestMillis) / World.MILLIS);
+            victim().backUp();
+            faults.get(world.random().nextInt(faults.size())).run();
+        }
+    }
+
+    /** Faults that were given a length still run it out, and late messages still arrive. */
+    void relent() {
+        group.network().heal();
+        group.network().setMischief(0);
+        group.setPausesInAppend(0);
+        group.machines().forEach(machine -> machine.slowDisk(0));
+        group.machines().forEach(Machine::start);
+    }
+
+    /** Leaders are struck more often than their share. */
+    private int number() {
+        List<Integer> leaders = group.leaders();
+        return !leaders.isEmpty() && world.chance(0.3)
+                ? leaders.getLast()
+                : world.random().nextInt(RaftConfig.REPLICAS);
+    }
+
+    private Machine victim() {
+        return group.machine(number());
+    }
+
+    private void restartLater(Machine machine) {
+        machine.crash();
+        world.after(world.between(1, 2_000), machine::start);
+    }
+
+    private void cutForAWhile(Runnable cut) {
+        cut.run();
+        world.after(world.between(50, 3_000), group.network()::heal);
+    }
+
+    private void loseDisk(boolean wipe) {
+        Machine victim = victim();
+        if (group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound())) {
+            disksLost++;
+            if (wipe) {
+                victim.wipe();
+            } else {
+                victim.rollBack();
+            }
+            restartLater(victim);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tallowpay.raft.sim;
+
+import dev.tallowpay.raft.Host;
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.wire.Message;
+
+/** One run of one replica's process: the real core, hosted as the store hosts it, on a clock of its own. */
+final class Server implements Host {
+    private final Group group;
+    private final World world;
+    private final Machine machine;
+    private final int self;
+    private final String name;
+    private final SimLog log;
+    private final Raft raft;
+    private final Application application;
+
+    private final double clockRate;
+    private long clockOffset;
+    private boolean turnEnding;
+    private boolean fetching;
+
+    Server(Group group, Machine machine, RaftConfig config, String name, SimLog log, AppState state) {
+        this.group = group;
+        this.machine = machine;
+        this.name = name;
+        this.log = log;
+        world = group.world();
+        self = config.self();
+        clockRate = 1 + group.clockSkew() * world.random().nextDouble(-1, 1);
+        clockOffset = world.random().nextLong();
+        raft = new Raft(config, log, state.position(), this, world.random().split());
+        application = new Application(group.judge(), raft, log, this::nanos, state);
+    }
+
+    Raft raft() {
+        return raft;
+    }
+
+    SimLog log() {
+        return log;
+    }
+
+    Application application() {
+        return application;
+    }
+
+    void start() {
+        tickLater();
+        checkpointLater();
+    }
+
+    private void tickLater() {
+        later((long) (Raft.TICK.toNanos() / clockRate) + world.between(0.01, 1), () -> {
+            raft.tick();
+            tickLater();
+        });
+    }
+
+    /** Makes the state durable and drops the log behind it, eagerly enough that snapshots are common. */
+    private void checkpointLater() {
+        later(world.between(100, 8_000), () -> {
+            AppState state = application.state();
+            machine.saveState(state);
+            long through = Math.min(state.position().index(), raft.neededAfter()) - world.random().nextInt(40);
+            if (through > log.base().index()) {
+                log.compact(new Position(through, log.termAt(through)));
+            }
+            checkpointLater();
+        });
+    }
+
+    private void later(long nanos, Runnable event) {
+        world.after(nanos, () -> machine.run(this, event));
+    }
+
+    /** Several events may fall into one turn, and a crash may come before its end. */
+    void endTurnSoon() {
+        if (!turnEnding) {
+            turnEnding = true;
+            world.after(world.between(0.01, 0.5), () -> {
+                machine.run(this, this::endTurn);
+                turnEnding = false;
+            });
+        }
+    }
+
+    private void endTurn() {
+        raft.flush();
+        if (raft.state() == Raft.State.LEADER) {
+            group.judge().leads(raft.term(), name);
+        }
+        application.advance();
+    }
+
+    /** A pause inside one step, as this process's clock sees it. */
+    void skipClock(long nanos) {
+        clockOffset += nanos;
+    }
+
+    @Override
+    public long nanos() {
+        return clockOffset + (long) (world.nanos() * clockRate);
+    }
+
+    @Override
+    public boolean send(int to, Message message) {
+        return group.network().send(self, to, () -> group.machine(to).deliver(peer -> peer.raft.receive(self, message)));
+    }
+
+    @Override
+    public void needsSnapshot(int source) {
+        if (fetching) {
+            return;
+        }
+        fetching = true;
+        later(300 * World.MILLIS, () -> fetching = false);
+        group.network().send(self, source, () -> group.machine(source).deliver(peer -> {
+            AppState state = peer.application.state();
+            Message chunk = Message.newBuilder().setTerm(peer.raft.term()).build();
+            group.network().send(source, self, () -> machine.run(this, () -> {
+                raft.receive(source, chunk);
+                later(world.between(1, 200), () -> install(state));
+            }));
+        }));
+    }
+
+    private void install(AppState state) {
+        if (state.position().index() > application.state().position().index()) {
+            group.countSnapshot();
+            machine.saveState(state);
+            application.restore(state);
+            raft.restored(state.position());
+        }
+    }
+
+    @Override
+    public long delayNanos() {
+        return 0;
+    }
+}

@@ -17,7 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public final class SnapshotFetcher implements AutoCloseable {
 
     private final Path folder;
     private final BiConsumer<Integer, ChunkRequest> peers;
-    private final Consumer<Path> installer;
+    private final ObjLongConsumer<Path> installer;
     private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(4);
 
     private @Nullable Thread thread;
@@ -47,9 +47,9 @@ public final class SnapshotFetcher implements AutoCloseable {
     /**
      * Both callbacks run on the transfer's thread.
      *
-     * @param installer takes over the complete, synced folder, and returns when the replica has the new state
+     * @param installer is given the complete, synced folder and its index, and returns when it is done with it
      */
-    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, Consumer<Path> installer) {
+    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, ObjLongConsumer<Path> installer) {
         this.folder = folder;
         this.peers = peers;
         this.installer = installer;
@@ -93,15 +93,16 @@ public final class SnapshotFetcher implements AutoCloseable {
         Folders.create(folder);
         ChunkRequest.Builder request =
                 ChunkRequest.newBuilder().setTransfer(ThreadLocalRandom.current().nextLong() | 1);
-        while (!fetchFile(source, request)) {
-            request.setFile(request.getFile() + 1).setOffset(0);
+        Chunk last = fetchFile(source, request);
+ while (!last.getEndsSnapshot()) { last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0));
         }
         Folders.sync(folder);
-        installer.accept(folder);
+        installer.accept(folder, last.getIndex());
+Folders.delete(folder);
     }
 
-    /** Returns whether it was the last file. */
-    private boolean fetchFile(int source, ChunkRequest.Builder request) throws IOException, InterruptedException {
+    /** Returns the file's last chunk. */
+    private Chunk fetchFile(int source, ChunkRequest.Builder request) throws IOException, InterruptedException {
         Chunk chunk = ask(source, request.build());
         Path file = folder.resolve(chunk.getName());
         if (!folder.equals(file.normalize().getParent())) {
@@ -116,7 +117,7 @@ public final class SnapshotFetcher implements AutoCloseable {
                 }
                 Thread.sleep(Duration.ofSeconds(chunk.getData().size()).dividedBy(BYTES_PER_SECOND));
                 if (chunk.getEndsFile()) {
-                    return chunk.getEndsSnapshot();
+                    return chunk;
                 }
                 chunk = ask(source, request.setOffset(length).build());
             }

@@ -104,7 +104,7 @@ public final class SnapshotSource implements AutoCloseable {
         }
     }
 
-    private static Chunk read(List<Path> files, ChunkRequest request) throws IOException {
+    private Chunk read(List<Path> files, ChunkRequest request) throws IOException {
         Path path = files.get(request.getFile());
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long left = file.length() - request.getOffset();
@@ -116,7 +116,7 @@ public final class SnapshotSource implements AutoCloseable {
                     .setTransfer(request.getTransfer())
                     .setFile(request.getFile())
                     .setOffset(request.getOffset())
-                    .setName(path.getFileName().toString())
+                    .setIndex(neededAfter).setName(path.getFileName().toString())
                     .setData(data)
                     .setCrc32C(checksum(data))
                     .setEndsFile(left <= CHUNK_BYTES)

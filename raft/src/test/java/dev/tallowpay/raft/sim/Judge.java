@@ -29,7 +29,7 @@ final class Judge {
     }
 
     void leads(long term, String process) {
-        require(leaders.computeIfAbsent(term, unused -> process).equals(process), "two leaders in term " + term);
+        require(leaders.computeIfAbsent(term, _ -> process).equals(process), "two leaders in term " + term);
     }
 
     /** The command's deadline had passed, on its leader's clock, when it was appended. */

@@ -121,10 +121,11 @@ final class Applier {
         }
     }
 
-    void restore(Path folder, Consumer<Position> done) {
+    /** Ignores a snapshot that the log has overtaken during the transfer, since that log may be gone by now. */
+void restore(Path folder, long index, Consumer<Position> done) {
         execute(() -> {
             try {
-                state.restore(folder);
+                if (index > state.appliedIndex()) { state.restore(folder); }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

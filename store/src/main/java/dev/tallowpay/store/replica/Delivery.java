@@ -62,7 +62,7 @@ final class Delivery {
 
     /** The state machine was replaced by a snapshot at this index. */
     void restartAfter(long index) {
-        delivered = index;
+        delivered = Math.max(delivered, index);
     }
 
     void deliver(long commit, long logTimeMillis) {

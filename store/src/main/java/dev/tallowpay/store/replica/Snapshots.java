@@ -34,9 +34,9 @@ final class Snapshots implements AutoCloseable {
         fetcher = new SnapshotFetcher(
                 folder.resolve("incoming"),
                 (peer, request) -> loop.execute(() -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
-                fetched -> {
+                (fetched, index) -> {
                     CompletableFuture<Position> installed = new CompletableFuture<>();
-                    applier.restore(fetched, installed::complete);
+                    applier.restore(fetched, index, installed::complete);
                     installed.thenAcceptAsync(restored, loop).join();
                 });
     }

@@ -64,7 +64,8 @@ final class Leader {
     long neededAfter() {
         long index = log.commit();
         for (Feed feed : List.of(first, second)) {
-            if (feed.silentMillis() < QUORUM_TIMEOUT_MILLIS && feed.match() >= log.base().index()) {
+            if (feed.silentMillis() < QUORUM_TIMEOUT_MILLIS
+                    && feed.match() >= log.base().index()) {
                 index = Math.min(index, feed.match());
             }
         }

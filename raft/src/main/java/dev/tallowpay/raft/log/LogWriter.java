@@ -24,8 +24,8 @@ final class LogWriter implements AutoCloseable {
 
     private final Path folder;
     private final Disk disk;
-    private final ExecutorService thread =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log").daemon().factory());
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log").daemon().factory());
 
     private @Nullable Path openFile;
     private @Nullable FileChannel channel;

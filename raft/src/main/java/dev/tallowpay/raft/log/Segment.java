@@ -81,9 +81,7 @@ final class Segment {
         try (FileChannel channel = FileChannel.open(file, READ)) {
             int lastLength = read(channel, offsets[end - 1], 4).getInt(0);
             int spanEnd = Math.clamp(
-                    (long) offsets[end - 1] + LogFormat.RECORD_HEADER_BYTES + lastLength,
-                    offsets[end - 1],
-bytes);
+                    (long) offsets[end - 1] + LogFormat.RECORD_HEADER_BYTES + lastLength, offsets[end - 1], bytes);
             ByteBuffer span = read(channel, offsets[first], spanEnd - offsets[first]);
             List<Entry> entries = new ArrayList<>(end - first);
             for (int i = first; i < end; i++) {

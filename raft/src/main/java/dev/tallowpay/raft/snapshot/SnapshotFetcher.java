@@ -91,14 +91,15 @@ public final class SnapshotFetcher implements AutoCloseable {
         chunks.clear();
         Folders.delete(folder);
         Folders.create(folder);
-        ChunkRequest.Builder request =
-                ChunkRequest.newBuilder().setTransfer(ThreadLocalRandom.current().nextLong() | 1);
+        ChunkRequest.Builder request = ChunkRequest.newBuilder()
+                .setTransfer(ThreadLocalRandom.current().nextLong() | 1);
         Chunk last = fetchFile(source, request);
- while (!last.getEndsSnapshot()) { last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0));
+        while (!last.getEndsSnapshot()) {
+            last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0));
         }
         Folders.sync(folder);
         installer.accept(folder, last.getIndex());
-Folders.delete(folder);
+        Folders.delete(folder);
     }
 
     /** Returns the file's last chunk. */

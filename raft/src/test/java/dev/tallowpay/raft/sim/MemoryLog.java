@@ -38,7 +38,9 @@ public class MemoryLog implements Storage {
 
     @Override
     public Position last() {
-        return entries.isEmpty() ? base : new Position(base.index() + entries.size(), entries.getLast().getTerm());
+        return entries.isEmpty()
+                ? base
+                : new Position(base.index() + entries.size(), entries.getLast().getTerm());
     }
 
     @Override

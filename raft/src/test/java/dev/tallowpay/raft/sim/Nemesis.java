@@ -25,8 +25,10 @@ final class Nemesis {
                 () -> victim().slowDisk(world.between(0.1, 200)),
                 () -> victim().deliver(server -> server.raft().retire()),
                 () -> cutForAWhile(() -> group.network().isolate(number())),
-                () -> cutForAWhile(() -> group.network().cut(number(), world.random().nextInt(RaftConfig.REPLICAS))),
-                () -> group.network().setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
+                () -> cutForAWhile(
+                        () -> group.network().cut(number(), world.random().nextInt(RaftConfig.REPLICAS))),
+                () -> group.network()
+                        .setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
                 () -> group.setPausesInAppend(world.random().nextDouble(0.05)),
                 () -> loseDisk(true),
                 () -> loseDisk(false));

@@ -45,7 +45,9 @@ final class Network {
             return world.chance(0.7);
         }
         do {
-            world.after(delayNanos + (world.chance(mischief) ? world.between(2, 5_000) : world.between(0.1, 0.3)), delivery);
+            world.after(
+                    delayNanos + (world.chance(mischief) ? world.between(2, 5_000) : world.between(0.1, 0.3)),
+                    delivery);
         } while (world.chance(mischief));
         return true;
     }

@@ -64,7 +64,8 @@ final class Server implements Host {
         later(world.between(100, 8_000), () -> {
             AppState state = application.state();
             machine.saveState(state);
-            long through = Math.min(state.position().index(), raft.neededAfter()) - world.random().nextInt(40);
+            long through = Math.min(state.position().index(), raft.neededAfter())
+                    - world.random().nextInt(40);
             if (through > log.base().index()) {
                 log.compact(new Position(through, log.termAt(through)));
             }
@@ -107,7 +108,8 @@ final class Server implements Host {
 
     @Override
     public boolean send(int to, Message message) {
-        return group.network().send(self, to, () -> group.machine(to).deliver(peer -> peer.raft.receive(self, message)));
+        return group.network()
+                .send(self, to, () -> group.machine(to).deliver(peer -> peer.raft.receive(self, message)));
     }
 
     @Override
@@ -117,14 +119,24 @@ final class Server implements Host {
         }
         fetching = true;
         later(300 * World.MILLIS, () -> fetching = false);
-        group.network().send(self, source, () -> group.machine(source).deliver(peer -> {
-            AppState state = peer.application.state();
-            Message chunk = Message.newBuilder().setTerm(peer.raft.term()).build();
-            group.network().send(source, self, () -> machine.run(this, () -> {
-                raft.receive(source, chunk);
-                later(world.between(1, 200), () -> install(state));
-            }));
-        }));
+        group.network()
+                .send(
+                        self,
+                        source,
+                        () -> group.machine(source).deliver(peer -> {
+                            AppState state = peer.application.state();
+                            Message chunk = Message.newBuilder()
+                                    .setTerm(peer.raft.term())
+                                    .build();
+                            group.network()
+                                    .send(
+                                            source,
+                                            self,
+                                            () -> machine.run(this, () -> {
+                                                raft.receive(source, chunk);
+                                                later(world.between(1, 200), () -> install(state));
+                                            }));
+                        }));
     }
 
     private void install(AppState state) {

@@ -15,7 +15,15 @@ class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("sim.first", 0);
     private static final long SEEDS = Long.getLong("sim.seeds", 1_000);
 
-    private record Run(long seed, String failure, long writes, long reads, long fenced, long elections, long disksLost, long snapshots) {
+    private record Run(
+            long seed,
+            String failure,
+            long writes,
+            long reads,
+            long fenced,
+            long elections,
+            long disksLost,
+            long snapshots) {
         boolean lostAWrite() {
             return failure.contains(Judge.LOST_WRITE);
         }

@@ -41,7 +41,12 @@ final class Applier {
     private final StateMachine state;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
-            0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("apply").daemon().factory());
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("apply").daemon().factory());
 
     private final AtomicBoolean upkeepQueued = new AtomicBoolean();
 
@@ -88,7 +93,8 @@ final class Applier {
             }
         }
         long time = Math.max(batch.getLogTimeMicros() / 1_000, state.appliedTimeMillis());
-        Iterator<byte[]> answers = state.apply(committed.index(), committed.entry().getTerm(), time, commands, waiting > 0)
+        Iterator<byte[]> answers = state.apply(
+                        committed.index(), committed.entry().getTerm(), time, commands, waiting > 0)
                 .iterator();
         for (int i = 0; i < waiting; i++) {
             replies.add(Fence.inTime(batch, i) ? new Reply.Answer(answers.next()) : FENCED);
@@ -122,10 +128,12 @@ final class Applier {
     }
 
     /** Ignores a snapshot that the log has overtaken during the transfer, since that log may be gone by now. */
-void restore(Path folder, long index, Consumer<Position> done) {
+    void restore(Path folder, long index, Consumer<Position> done) {
         execute(() -> {
             try {
-                if (index > state.appliedIndex()) { state.restore(folder); }
+                if (index > state.appliedIndex()) {
+                    state.restore(folder);
+                }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

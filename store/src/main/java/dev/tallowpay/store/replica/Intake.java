@@ -60,7 +60,8 @@ final class Intake {
 
     void take(Request request) {
         boolean write = StateMachine.isWrite(request.call().body());
-        boolean fits = !write || (request.bytes() <= MAX_WRITE_BYTES && applier.progress().hasRoom());
+        boolean fits = !write
+                || (request.bytes() <= MAX_WRITE_BYTES && applier.progress().hasRoom());
         if (!open()) {
             request.done().accept(new Reply.Refused(Cause.UNAVAILABLE));
         } else if (!fits || !backlog.admit(request)) {

@@ -22,7 +22,10 @@ final class ReplicaMetrics {
         commands = counter("proposed_commands_total", "Commands in those entries.");
         snapshots = counter("snapshots_installed_total", "Times that the state was rebuilt from a peer's.");
         gauge("leader", "1 if this replica leads its shard.", now -> flag(now.role() == Raft.State.LEADER));
-        gauge("rejoining", "1 until this replica has caught up after its start.", now -> flag(now.role() == Raft.State.REJOINING));
+        gauge(
+                "rejoining",
+                "1 until this replica has caught up after its start.",
+                now -> flag(now.role() == Raft.State.REJOINING));
         gauge("term", "The Raft term. It rises with each election.", ReplicaStatus::term);
         gauge("commit_index", "The last entry here that is known to be committed.", ReplicaStatus::commit);
         gauge("applied_index", "The last entry applied to the state.", ReplicaStatus::applied);
@@ -46,7 +49,11 @@ final class ReplicaMetrics {
     }
 
     private Counter counter(String name, String help) {
-        return Counter.builder().name(PREFIX + name).help(help).withoutExemplars().register(registry);
+        return Counter.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .withoutExemplars()
+                .register(registry);
     }
 
     private void gauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {

@@ -29,11 +29,13 @@ final class Snapshots implements AutoCloseable {
                 .mapToObj(peer -> new SnapshotSource(
                         folder.resolve("to-" + peer),
                         applier::checkpoint,
-                        chunk -> loop.execute(() -> send.accept(peer, Message.newBuilder().setChunk(chunk)))))
+                        chunk -> loop.execute(
+                                () -> send.accept(peer, Message.newBuilder().setChunk(chunk)))))
                 .toList();
         fetcher = new SnapshotFetcher(
                 folder.resolve("incoming"),
-                (peer, request) -> loop.execute(() -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
+                (peer, request) -> loop.execute(
+                        () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
                 (fetched, index) -> {
                     CompletableFuture<Position> installed = new CompletableFuture<>();
                     applier.restore(fetched, index, installed::complete);

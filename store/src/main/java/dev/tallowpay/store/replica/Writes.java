@@ -74,7 +74,9 @@ final class Writes {
                 continue;
             }
             node.observer().started(WorkObserver.Work.LOG_APPEND, context, now);
-            fence.add(UnsafeByteOperations.unsafeWrap(write.call().body()), context.deadline().nanos());
+            fence.add(
+                    UnsafeByteOperations.unsafeWrap(write.call().body()),
+                    context.deadline().nanos());
             requests.add(write);
             bytes += write.bytes();
         }

@@ -1,6 +1,8 @@
 package dev.tallowpay.node;
 
 import dev.tallowpay.overload.Clock;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -68,6 +70,8 @@ final class JsonLog extends Handler {
 
     static void install(String node) {
         System.setProperty("java.util.logging.manager", LastingManager.class.getName());
+        // Netty would otherwise prefer any logging library that it found on the class path.
+        InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
         Logger root = Logger.getLogger("");
         for (Handler standard : root.getHandlers()) {
             root.removeHandler(standard);

@@ -2,6 +2,7 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.InputException;
+import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -23,6 +24,10 @@ import picocli.CommandLine.ScopeType;
             StartCommand.class,
             StopCommand.class,
             TokenCommand.class,
+            DrillCommand.class,
+            CheckCommand.class,
+            CapacityCommand.class,
+            MatrixCommand.class,
         })
 public final class Tallowpay {
     private Tallowpay() {}
@@ -48,7 +53,9 @@ public final class Tallowpay {
 
     /** Expected failures get their message alone. Anything else is a bug, and keeps its stack trace. */
     private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
-        if (!(failure instanceof InputException || failure instanceof ClusterException)) {
+        if (!(failure instanceof InputException
+                || failure instanceof ClusterException
+                || failure instanceof IOException)) {
             throw failure;
         }
         command.getErr().println("tallowpay: " + failure.getMessage());

@@ -41,6 +41,11 @@ public record Topology(
         return Objects.requireNonNull(tiers.get(tier));
     }
 
+    /** The slots that a cluster of this topology has. Their ports mean nothing until one is made. */
+    public List<Slot> slots() {
+        return new Layout(this, basePort.orElse(0)).slots();
+    }
+
     public int shards() {
         return tier(Tier.STORE).nodes() / Roster.REPLICAS;
     }

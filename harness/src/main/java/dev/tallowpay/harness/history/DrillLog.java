@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param voidCauses why the run proves nothing, such as a fault that did not take hold
  * @param expectsRefusals whether the scenario is about overload or declines; otherwise 99% of the
  *     checkouts before the first fault must be applied
+ * @param notes what the harness did and saw, such as the evidence that a fault took hold
+ * @param observed the metrics that the history cannot tell
  */
 public record DrillLog(
         String scenario,
@@ -23,7 +25,9 @@ public record DrillLog(
         List<Threshold> thresholds,
         List<CpuSample> cpu,
         List<String> voidCauses,
-        boolean expectsRefusals) {
+        boolean expectsRefusals,
+        List<String> notes,
+        Map<Threshold.Metric, Double> observed) {
     /**
      * One spell of a fault. Spells with the same id that overlap, on any machines, are one spell.
      *

@@ -43,7 +43,13 @@ public record Threshold(
         /** From a request's beginning to its good answer, over all its attempts. */
         FINISH_P99_S,
         /** As in the recovery promise. Takes no stream, population, kind or window. */
-        RECOVERY_S
+        RECOVERY_S,
+        /** Healthy nodes that the supervisor restarted. Like the next two, it is for the whole run. */
+        RESTARTS,
+        /** Times that the autoscaler resized a tier. */
+        SCALING_MOVES,
+        /** The most that a tier's memory grew over the second half of the run, as a share of it. */
+        MEMORY_GROWTH
     }
 
     public Threshold {

@@ -1,0 +1,49 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.harness.drill.Capacity;
+import dev.tallowpay.harness.drill.CapacityReport;
+import dev.tallowpay.harness.drill.Reports;
+import dev.tallowpay.harness.drill.Summary;
+import dev.tallowpay.harness.scenario.ScenarioReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "capacity", description = "Finds the highest rate held with 99.9%% good answers and p99 <= 50 ms.")
+final class CapacityCommand implements Callable<Integer> {
+    @Option(names = "--out", paramLabel = "O", required = true, description = "The folder for the report and history.")
+    private Path out = Path.of("");
+
+    @Option(names = "--topology", paramLabel = "T", description = "A shipped topology or a file. Default: compact.")
+    private String topology = "compact";
+
+    @Option(
+            names = "--mix",
+            paramLabel = "M",
+            description = "checkout (the default), retail, or a scenario whose market and requests to use.")
+    private String mix = "checkout";
+
+    @Option(names = "--hold", paramLabel = "SECONDS", description = "How long the rate must be held. Default: 10.")
+    private int holdSeconds = 10;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (holdSeconds < 1 || holdSeconds > 3_600) {
+            throw new InputException("--hold must be from 1 to 3600 seconds");
+        }
+        CapacityReport report = Capacity.measure(
+                Topology.load(topology),
+                ScenarioReader.mix(mix),
+                Duration.ofSeconds(holdSeconds),
+                out,
+                System.err::println);
+        System.out.println(Summary.of(report));
+        System.out.println("Report: " + out.resolve(Reports.JSON));
+        return report.verdict().exitCode();
+    }
+}

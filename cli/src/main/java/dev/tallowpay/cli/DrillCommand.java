@@ -1,0 +1,74 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.drill.Drill;
+import dev.tallowpay.harness.drill.DrillOptions;
+import dev.tallowpay.harness.drill.Reports;
+import dev.tallowpay.harness.drill.Summary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "drill", description = "Starts a cluster, runs load and faults, and checks the five promises.")
+final class DrillCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "SCENARIO", description = "A shipped scenario, such as ledger-stall, or a YAML file.")
+    private String scenario = "";
+
+    @Mixin
+    private RunOptions run = new RunOptions();
+
+    @Option(names = "--policy", paramLabel = "P", description = "coordinated (the default), or one to compare it with.")
+    private String policy = "coordinated";
+
+    @Option(names = "--seed", paramLabel = "N", description = "Decides the requests and any drawn faults. Default: 1.")
+    private long seed = 1;
+
+    @ArgGroup(exclusive = false, heading = "%nOn several machines, run the same command on each with its own --host:%n")
+    private @Nullable Several several;
+
+    static final class Several {
+        @Option(names = "--dir", paramLabel = "D", required = true, description = "A copy of one folder from 'init'.")
+        private Path dir = Path.of("");
+
+        @Option(names = "--host", paramLabel = "H", required = true, description = "This machine in D's topology.")
+        private String host = "";
+
+        @Option(
+                names = "--start-at",
+                paramLabel = "TIME",
+                required = true,
+                description = "When the warm-up ends, such as 2030-01-31T12:00:00Z.")
+        private Instant startAt = Instant.EPOCH;
+
+        @Option(names = "--load-hosts", paramLabel = "H", split = ",", description = "Who sends load. Default: all.")
+        private List<String> loadHosts = new ArrayList<>();
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        DrillOptions.Machine machine = several == null
+                ? null
+                : new DrillOptions.Machine(several.dir, several.host, several.loadHosts, several.startAt);
+        DrillOptions options = run.drill(scenario, RunOptions.policy(policy), seed, machine);
+        if (machine != null) {
+            Drill.record(options, System.err::println);
+            System.out.println(
+                    "Recorded in " + options.out() + ". Gather every machine's folder, and run 'check' on them.");
+            return ExitCode.OK;
+        }
+        Report report = Drill.run(options, System.err::println);
+        System.out.println(Summary.of(report));
+        System.out.println("Report: " + options.out().resolve(Reports.HTML));
+        return report.verdict().exitCode();
+    }
+}

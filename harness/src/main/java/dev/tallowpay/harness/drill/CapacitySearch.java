@@ -1,0 +1,72 @@
+package dev.tallowpay.harness.drill;
+
+import dev.tallowpay.harness.load.Trial;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Finds the highest rate that is held: climb, bisect, then confirm with a longer trial. */
+final class CapacitySearch {
+    static final double LEAST_GOOD_SHARE = 0.999;
+    static final double MOST_P99_MS = 50;
+
+    private static final double FIRST_RATE = 1_000;
+    private static final double LOWEST_RATE = 50;
+    private static final double CLIMB = 1.5;
+    private static final double PRECISION = 1.06;
+    private static final double RETREAT = 0.93;
+    private static final Duration STEP = Duration.ofMillis(1_200);
+
+    /** The nodes are still compiling while the rate climbs, so a rate is given up only when it fails this often. */
+    private static final int TRIES = 3;
+
+    /** Offers a rate for a time. */
+    interface Trials {
+        Trial run(double perSecond, Duration length) throws IOException, InterruptedException;
+    }
+
+    private final Trials trials;
+
+    CapacitySearch(Trials trials) {
+        this.trials = trials;
+    }
+
+    static boolean held(Trial trial) {
+        return !trial.generatorLagged() && trial.goodShare() >= LEAST_GOOD_SHARE && trial.p99Ms() <= MOST_P99_MS;
+    }
+
+    /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
+    Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
+        double high = FIRST_RATE;
+        while (holds(high, TRIES)) {
+            high *= CLIMB;
+        }
+        double low = high / CLIMB;
+        while (high / low > PRECISION) {
+            double middle = Math.sqrt(low * high);
+            if (holds(middle, 2)) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        // Each retreat is longer than the last, so that a hopeless search ends soon.
+        for (double retreat = RETREAT; low >= LOWEST_RATE; retreat *= Math.sqrt(RETREAT)) {
+            Trial trial = trials.run(low, confirmation);
+            if (held(trial)) {
+                return Optional.of(trial);
+            }
+            low *= retreat;
+        }
+        return Optional.empty();
+    }
+
+    private boolean holds(double perSecond, int tries) throws IOException, InterruptedException {
+        for (int i = 0; i < tries; i++) {
+            if (held(trials.run(perSecond, STEP))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

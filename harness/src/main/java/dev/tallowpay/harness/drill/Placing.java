@@ -1,0 +1,51 @@
+package dev.tallowpay.harness.drill;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.harness.faults.Folders;
+import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes and which share of the load are this machine's.
+ *
+ * @param loadParts how many machines send load; they are the parts with the lowest indexes
+ * @param shared whether other machines take part
+ */
+record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
+    static Placing alone(Topology topology, Path out) {
+        Part part = new Part(out, 0);
+        return new Placing(Cluster.init(Stage.clusterDir(part), topology), part, 1, false);
+    }
+
+    /** Works on a copy of the machine's cluster folder, which can therefore serve many drills. */
+    static Placing among(DrillOptions.Machine machine, Path out) throws IOException {
+        Cluster original = Cluster.open(machine.dir()).onHost(machine.host());
+        if (original.slots(Tier.STORE).stream().map(original::dataDir).anyMatch(Files::exists)) {
+            throw new InputException(machine.dir() + " holds data; a drill needs a folder fresh from 'init'");
+        }
+        machine.loadHosts().forEach(original::onHost);
+        List<String> hosts =
+                original.topology().hosts().stream().map(Host::name).toList();
+        List<String> senders = hosts.stream()
+                .filter(host ->
+                        machine.loadHosts().isEmpty() || machine.loadHosts().contains(host))
+                .toList();
+        List<String> order =
+                Stream.concat(senders.stream(), hosts.stream()).distinct().toList();
+        Part part = new Part(out, order.indexOf(machine.host()));
+        Folders.copy(machine.dir(), Stage.clusterDir(part));
+        return new Placing(Cluster.open(Stage.clusterDir(part)).onHost(machine.host()), part, senders.size(), true);
+    }
+
+    boolean sendsLoad() {
+        return part.index() < loadParts;
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tallowpay.harness.drill;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tallowpay.harness.faults.Injector;
+import dev.tallowpay.harness.faults.PrivateNetwork;
+import dev.tallowpay.harness.faults.Timeline;
+import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.harness.history.Threshold.Metric;
+import dev.tallowpay.harness.load.LoadGenerator;
+import dev.tallowpay.harness.load.Workload;
+import dev.tallowpay.harness.scenario.Scenario;
+import dev.tallowpay.policies.record.HarnessClock;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This machine's part of one drill: start, preload, warm up, load and faults, audit, clean up. */
+final class Run {
+    /** A machine that is ready later than this before the start would join in late. */
+    private static final Duration LEAST_SHARED_WARM_UP = Duration.ofSeconds(2);
+
+    private final Scenario scenario;
+    private final DrillOptions options;
+    private final @Nullable PrivateNetwork network;
+    private final Consumer<String> progress;
+    private final List<String> notes = new CopyOnWriteArrayList<>();
+    private final List<String> voidCauses = new CopyOnWriteArrayList<>();
+
+    Run(Scenario scenario, DrillOptions options, @Nullable PrivateNetwork network, Consumer<String> progress) {
+        this.scenario = scenario;
+        this.options = options;
+        this.network = network;
+        this.progress = progress;
+    }
+
+    void record() throws IOException, InterruptedException {
+        Workload workload = scenario.workload().apply(capacityPerS());
+        Placing placing = placing();
+        try (Stage stage = new Stage(placing.cluster(), placing.part(), options.policy(), scenario.faults())) {
+            stage.up(progress);
+            Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, progress);
+            try (LoadGenerator generator =
+                    placing.sendsLoad() ? stage.generator(workload, placing.loadParts(), progress) : null) {
+                others.meet("started");
+                if (generator != null) {
+                    generator.preload();
+                }
+                others.meet("preloaded");
+                Json.write(placing.part().drillLog(), play(stage, generator));
+                others.meet("ran");
+                if (generator != null) {
+                    generator.audit();
+                }
+                others.part();
+            }
+        }
+    }
+
+    /** Null only if the scenario makes no use of it. */
+    private double capacityPerS() {
+        return requireNonNullElse(options.capacityPerS(), 0.0);
+    }
+
+    private Placing placing() throws IOException {
+        DrillOptions.Machine machine = options.machine();
+        if (machine != null) {
+            return Placing.among(machine, options.out());
+        }
+        return Placing.alone(
+                network == null ? scenario.topology() : scenario.topology().withAddressPerNode(), options.out());
+    }
+
+    private DrillLog play(Stage stage, @Nullable LoadGenerator generator) throws IOException, InterruptedException {
+        Injector injector = new Injector(stage.fleet(), stage.shim(), stage.backups(), network);
+        injector.prepare(scenario.faults());
+        Instant start = start();
+        long zeroNanos = stage.clock().toMonotonic(HarnessClock.nanosAt(start));
+        Consumer<String> note = text -> {
+            String line = "%6.1f s  %s".formatted((System.nanoTime() - zeroNanos) / 1e9, text);
+            notes.add(line.strip());
+            progress.accept(line);
+        };
+        Timeline timeline = new Timeline(stage.fleet(), injector, zeroNanos, note);
+        Resources resources = new Resources(stage.fleet(), zeroNanos);
+        Map<Metric, DoubleSupplier> observers =
+                new EnumMap<>(Map.<Metric, DoubleSupplier>of(Metric.MEMORY_GROWTH, resources::memoryGrowth));
+        try (Ticker ticker = new Ticker(zeroNanos, voidCauses::add)) {
+            ticker.every(Duration.ofSeconds(1), resources::sample);
+            scenario.supervisor().ifPresent(rules -> {
+                Supervisor supervisor = new Supervisor(stage.fleet(), rules, note);
+                ticker.every(rules.every(), supervisor::probeAll);
+                observers.put(Metric.RESTARTS, supervisor::healthyRestarts);
+            });
+            scenario.autoscaler().ifPresent(rules -> {
+                Autoscaler autoscaler = new Autoscaler(stage.fleet(), rules.signals(), note);
+                ticker.every(rules.every(), autoscaler::adjust);
+                observers.put(Metric.SCALING_MOVES, autoscaler::moves);
+            });
+            timeline.start(scenario.faults(), options.seed());
+            if (generator != null) {
+                ticker.every(ProgressLine.PERIOD, new ProgressLine(generator::progress, zeroNanos, progress)::print);
+                generator.run(start, () -> !timeline.quietFor(scenario.tail().minusSeconds(1)));
+            } else {
+                Thread.sleep(Duration.between(Instant.now(), start.plus(scenario.duration())));
+                while (!timeline.quietFor(Duration.ZERO)) {
+                    Thread.sleep(100);
+                }
+            }
+        } finally {
+            timeline.finish();
+        }
+        resources.describe(note);
+        Map<Metric, Double> observed = new EnumMap<>(Metric.class);
+        observers.forEach((metric, observer) -> observed.put(metric, observer.getAsDouble()));
+        voidCauses.addAll(timeline.voidCauses());
+        return new DrillLog(
+                scenario.name(),
+                options.policy().label(),
+                stage.size(),
+                options.replay(),
+                timeline.spells(),
+                scenario.thresholds().apply(capacityPerS()),
+                resources.cpuSamples(),
+                voidCauses,
+                scenario.expectsRefusals(),
+                notes,
+                observed);
+    }
+
+    private Instant start() throws IOException {
+        DrillOptions.Machine machine = options.machine();
+        Instant start = machine == null ? Instant.now().plus(scenario.warmUp()).plusMillis(200) : machine.startAt();
+        Duration warmUp = Duration.between(Instant.now(), start);
+        if (machine != null && warmUp.compareTo(LEAST_SHARED_WARM_UP) < 0) {
+            throw new IOException(
+                    "the cluster was ready only at %s, too late for --start-at %s".formatted(Instant.now(), start));
+        }
+        progress.accept("warming up for %d s, then running for %d s"
+                .formatted(warmUp.toSeconds(), scenario.duration().toSeconds()));
+        // The nodes count their work in buckets of 10 ms, which must not straddle the checker's.
+        return Instant.ofEpochMilli(start.toEpochMilli() / 100 * 100);
+    }
+}

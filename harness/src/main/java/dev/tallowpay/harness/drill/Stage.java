@@ -1,0 +1,122 @@
+package dev.tallowpay.harness.drill;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Launch;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.harness.faults.FaultPlan;
+import dev.tallowpay.harness.faults.Fleet;
+import dev.tallowpay.harness.faults.Folders;
+import dev.tallowpay.harness.faults.Shim;
+import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.harness.load.LoadGenerator;
+import dev.tallowpay.harness.load.Target;
+import dev.tallowpay.harness.load.Workload;
+import dev.tallowpay.policies.HarnessSettings;
+import dev.tallowpay.policies.PolicyName;
+import dev.tallowpay.policies.record.HarnessClock;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A throwaway cluster whose nodes record their work. Closing it keeps their logs and deletes their data. */
+final class Stage implements AutoCloseable {
+    private final Part part;
+    private final PolicyName policy;
+    private final HarnessClock clock;
+    private final Shim shim;
+    private final Fleet fleet;
+
+    /** @param cluster made in {@link #clusterDir} */
+    Stage(Cluster cluster, Part part, PolicyName policy, List<FaultPlan> faults)
+            throws IOException, InterruptedException {
+        this.part = part;
+        this.policy = policy;
+        this.clock = HarnessClock.anchor(part.index());
+        this.shim = new Shim(scratch(part).resolve("shim"));
+        Map<String, Map<String, String>> environments = new HashMap<>();
+        for (Slot node : cluster.localSlots()) {
+            environments.put(node.name(), shim.environmentFor(node, cluster, faults));
+        }
+        List<String> flags = new HarnessSettings(policy, clock, Files.createDirectories(part.nodes())).jvmOptions();
+        this.fleet = new Fleet(
+                cluster,
+                node -> new Launch(
+                        HarnessSettings.MAIN_CLASS,
+                        flags,
+                        environments.getOrDefault(node.name(), Map.of()),
+                        List.of()));
+    }
+
+    static Path clusterDir(Part part) {
+        return scratch(part).resolve("cluster");
+    }
+
+    void up(Consumer<String> notes) {
+        long began = System.nanoTime();
+        notes.accept("starting %s with policy %s".formatted(size(), policy.label()));
+        fleet.cluster().up();
+        notes.accept("the cluster took writes after %.1f s".formatted((System.nanoTime() - began) / 1e9));
+    }
+
+    /** @param loadParts how many machines share the workload */
+    LoadGenerator generator(Workload workload, int loadParts, Consumer<String> notes) throws IOException {
+        return LoadGenerator.open(target(), workload, new LoadGenerator.Settings(part, loadParts, clock, null, notes));
+    }
+
+    Target target() {
+        Cluster cluster = fleet.cluster();
+        return new Target(
+                cluster.slots(Tier.GATEWAY).stream().map(Slot::url).toList(),
+                cluster.tokenKey(),
+                cluster.topology().openingCredit(),
+                cluster.topology().tls() ? cluster.authorityFile() : null);
+    }
+
+    /** The whole cluster's nodes by tier, spares aside. */
+    Map<String, Integer> size() {
+        Map<String, Integer> nodes = new LinkedHashMap<>();
+        for (Tier tier : Tier.values()) {
+            nodes.put(tier.label(), fleet.cluster().topology().tier(tier).nodes());
+        }
+        return nodes;
+    }
+
+    Fleet fleet() {
+        return fleet;
+    }
+
+    HarnessClock clock() {
+        return clock;
+    }
+
+    Shim shim() {
+        return shim;
+    }
+
+    Path backups() {
+        return scratch(part).resolve("backups");
+    }
+
+    @Override
+    public void close() throws IOException {
+        fleet.close();
+        Path logs = Files.createDirectories(part.folder().resolve("logs"));
+        for (Slot node : fleet.cluster().localSlots()) {
+            Path log = fleet.cluster().logFile(node);
+            if (Files.exists(log)) {
+                Files.move(log, logs.resolve(log.getFileName()));
+            }
+        }
+        Folders.delete(scratch(part));
+    }
+
+    private static Path scratch(Part part) {
+        return part.folder().resolve("scratch");
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tallowpay.harness.faults;
+
+import dev.tallowpay.cluster.Slot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One fault of a scenario, or one pulse of it.
+ *
+ * @param at when it starts, from the start of the load
+ * @param length empty if it lasts until the load ends
+ * @param external whether somebody else inflicts it, so that the harness only notes its times
+ */
+public record FaultPlan(
+        String id,
+        FaultKind kind,
+        Target target,
+        Duration at,
+        Optional<Duration> length,
+        Severity severity,
+        Link link,
+        boolean external) {
+
+    /**
+     * How bad the fault is; each kind reads at most one of these.
+     *
+     * @param delay added to each sync or each packet
+     * @param cpuShare the share of the time in which a starved process may run
+     */
+    public record Severity(Duration delay, Duration clockStep, double cpuShare) {
+        public static final Severity DEFAULT = new Severity(Duration.ofMillis(200), Duration.ofMinutes(10), 0.1);
+    }
+
+    /** As seen from the target. */
+    public enum Direction {
+        BOTH,
+        INBOUND,
+        OUTBOUND
+    }
+
+    /**
+     * The other side of a network fault.
+     *
+     * @param nodes those of these nodes that are not themselves the target
+     */
+    public record Link(Optional<Target> nodes, boolean clients, Direction direction) {
+        public static final Link EVERYONE = new Link(Optional.of(Target.ALL), true, Direction.BOTH);
+    }
+
+    /** A permanent fault has nothing to wait for, so recovery from it counts from its start. */
+    public Duration end() {
+        return at.plus(length.orElse(Duration.ZERO));
+    }
+
+    /** Whether the harness itself might inflict this fault on the node. */
+    boolean mayHit(Slot node, List<Slot> all) {
+        return !external && target.candidates(all).contains(node);
+    }
+
+    public boolean needsPrivateNetwork() {
+        return !external && kind.layer() == FaultKind.Layer.NETWORK;
+    }
+}

@@ -1,0 +1,209 @@
+package dev.tallowpay.harness.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.TierPlan;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.yaml.Yaml;
+import dev.tallowpay.cluster.yaml.YamlMap;
+import dev.tallowpay.cluster.yaml.YamlValue;
+import dev.tallowpay.harness.faults.FaultPlan;
+import dev.tallowpay.harness.load.Workload;
+import dev.tallowpay.harness.scenario.Scenario.Signals;
+import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a scenario. Every mistake is an {@link InputException} with the line and the cause. */
+public final class ScenarioReader {
+    public static final List<String> SHIPPED = List.of(
+            "ledger-stall",
+            "ledger-stall-10s",
+            "ledger-stall-patient",
+            "retail-stall",
+            "peak",
+            "peak-retail",
+            "peak-10s",
+            "peak-zone-loss",
+            "lockstep",
+            "overload",
+            "steady",
+            "doubling",
+            "slower-for-good",
+            "hot-merchant",
+            "grey-node",
+            "slow-leader",
+            "silent-gateway",
+            "all-gateways-silent",
+            "store-failover",
+            "power-loss",
+            "rebuild",
+            "partition",
+            "zone-loss",
+            "cold-restart",
+            "rolling-restart",
+            "repeated-stalls",
+            "rude-crowd",
+            "supervised",
+            "supervised-naively",
+            "staircase",
+            "chaos");
+
+    /** The promise allows 15 s, and then wants 10 s of good windows, each 1 s long. */
+    private static final Duration FULL_TAIL = Duration.ofSeconds(27);
+
+    private static final Duration SHORTEST_TAIL = Duration.ofSeconds(12);
+    private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(15);
+
+    private ScenarioReader() {}
+
+    /**
+     * Reads and checks a whole scenario.
+     *
+     * @param nameOrFile a shipped scenario, or else a file
+     * @param chosen replaces the scenario's own topology
+     * @param severalMachines whether this machine plays only its own part
+     */
+    public static Scenario read(String nameOrFile, @Nullable Topology chosen, long seed, boolean severalMachines)
+            throws IOException {
+        YamlMap root = sections(document(nameOrFile));
+        Topology topology = adjusted(chosen != null ? chosen : topology(root), root, severalMachines);
+        List<Slot> slots = topology.slots();
+        List<FaultPlan> faults = new FaultReader(slots, severalMachines).read(root, seed);
+        Duration duration = duration(root, faults);
+        Rates nominal = Rates.nominal();
+        Workload workload = new WorkloadReader(nominal).read(root, seed, duration);
+        ThresholdReader.read(root, workload, faults, nominal);
+        return new Scenario(
+                Path.of(nameOrFile).getFileName().toString().replaceFirst("\\.ya?ml$", ""),
+                topology,
+                root.optional("warm_up").map(YamlValue::asDuration).orElse(DEFAULT_WARM_UP),
+                duration,
+                capacity -> new WorkloadReader(new Rates(capacity)).read(root, seed, duration),
+                nominal.usedCapacity(),
+                faults,
+                capacity -> ThresholdReader.read(root, workload, faults, new Rates(capacity)),
+                root.optional("expects_refusals").map(YamlValue::asBoolean).orElse(false),
+                root.optional("supervisor").map(ScenarioReader::supervision),
+                root.optional("autoscaler").map(ScenarioReader::scaling));
+    }
+
+    /** The requests of a named mix, or of a scenario, for measuring capacity. */
+    public static Workload mix(String mixOrScenario) throws IOException {
+        YamlValue document = List.of("checkout", "retail").contains(mixOrScenario)
+                ? Yaml.parse("--mix", "streams: {%s: {mix: %<s, rate: 100%%}}".formatted(mixOrScenario))
+                : document(mixOrScenario);
+        return new WorkloadReader(Rates.nominal()).read(sections(document), 1, FULL_TAIL);
+    }
+
+    private static YamlMap sections(YamlValue document) {
+        return document.asMap(
+                "topology",
+                "retry_share",
+                "warm_up",
+                "duration",
+                "market",
+                "populations",
+                "streams",
+                "faults",
+                "chaos",
+                "thresholds",
+                "expects_refusals",
+                "supervisor",
+                "autoscaler");
+    }
+
+    private static YamlValue document(String nameOrFile) throws IOException {
+        if (SHIPPED.contains(nameOrFile)) {
+            String file = nameOrFile + ".yaml";
+            try (InputStream in = requireNonNull(ScenarioReader.class.getResourceAsStream("/scenarios/" + file))) {
+                return Yaml.read(file, in);
+            }
+        }
+        if (!Files.exists(Path.of(nameOrFile))) {
+            throw new InputException("'%s' is neither a file nor one of the shipped scenarios: %s"
+                    .formatted(nameOrFile, String.join(", ", SHIPPED)));
+        }
+        return Yaml.read(Path.of(nameOrFile));
+    }
+
+    private static Topology topology(YamlMap root) {
+        Optional<YamlValue> named = root.optional("topology");
+        try {
+            return Topology.load(named.map(YamlValue::asString).orElse("small"));
+        } catch (InputException e) {
+            throw named.orElseThrow(() -> e).error(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Topology adjusted(Topology topology, YamlMap root, boolean severalMachines) {
+        for (String key : List.of("retry_share", "supervisor", "autoscaler")) {
+            if (severalMachines && root.has(key)) {
+                throw root.required(key).error("works on one machine only");
+            }
+        }
+        Topology adjusted = topology;
+        Optional<YamlMap> shares =
+                root.optional("retry_share").map(value -> value.asMap("gateway", "pricing", "ledger", "store"));
+        for (Tier tier : Tier.values()) {
+            TierPlan plan = topology.tier(tier);
+            if (root.has("autoscaler") && (tier == Tier.PRICING || tier == Tier.LEDGER)) {
+                plan = plan.withNodes(plan.nodes(), Math.max(plan.spare(), plan.nodes()));
+            }
+            double share = shares.flatMap(map -> map.optional(tier.label()))
+                    .map(value -> value.asDouble(0, RetryBudget.MAX_SHARE))
+                    .orElse(plan.retryShare());
+            adjusted = adjusted.withTier(tier, plan.withRetryShare(share));
+        }
+        return adjusted;
+    }
+
+    private static Duration duration(YamlMap root, List<FaultPlan> faults) {
+        Duration lastEnd = Scenario.lastEnd(faults);
+        if (!faults.isEmpty() && !root.has("duration")) {
+            return lastEnd.plus(FULL_TAIL);
+        }
+        Duration duration = root.required("duration").asDuration();
+        Duration shortest = faults.isEmpty() ? Duration.ofSeconds(1) : lastEnd.plus(SHORTEST_TAIL);
+        if (duration.compareTo(shortest) < 0 || duration.toHours() >= 24) {
+            throw root.required("duration")
+                    .error("must be from %ss to 24h%s"
+                            .formatted(
+                                    shortest.toMillis() / 1e3,
+                                    faults.isEmpty()
+                                            ? ""
+                                            : ", since recovery is judged over 10s after the last fault"));
+        }
+        return duration;
+    }
+
+    private static Scenario.Supervision supervision(YamlValue value) {
+        YamlMap map = value.asMap("signals", "every", "failures");
+        return new Scenario.Supervision(
+                map.required("signals").asEnum(Signals.class),
+                period(map, Duration.ofSeconds(2)),
+                map.optional("failures").map(failures -> failures.asInt(1, 100)).orElse(3));
+    }
+
+    private static Scenario.Scaling scaling(YamlValue value) {
+        YamlMap map = value.asMap("signals", "every");
+        return new Scenario.Scaling(map.required("signals").asEnum(Signals.class), period(map, Duration.ofSeconds(3)));
+    }
+
+    private static Duration period(YamlMap map, Duration standard) {
+        Duration every = map.optional("every").map(YamlValue::asDuration).orElse(standard);
+        if (every.toSeconds() < 1) {
+            throw map.required("every").error("must be at least 1s");
+        }
+        return every;
+    }
+}

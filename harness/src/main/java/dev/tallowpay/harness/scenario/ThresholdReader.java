@@ -1,0 +1,83 @@
+package dev.tallowpay.harness.scenario;
+
+import dev.tallowpay.cluster.yaml.YamlMap;
+import dev.tallowpay.cluster.yaml.YamlValue;
+import dev.tallowpay.harness.faults.FaultPlan;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Threshold;
+import dev.tallowpay.harness.load.Population;
+import dev.tallowpay.harness.load.Stream;
+import dev.tallowpay.harness.load.Workload;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@code thresholds} section, whose names must refer to the rest of the scenario. */
+final class ThresholdReader {
+    private ThresholdReader() {}
+
+    static List<Threshold> read(YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates) {
+        return root.optional("thresholds").map(YamlValue::asList).orElse(List.of()).stream()
+                .map(value -> threshold(value, workload, faults, rates))
+                .toList();
+    }
+
+    private static Threshold threshold(YamlValue value, Workload workload, List<FaultPlan> faults, Rates rates) {
+        Fields fields =
+                Fields.of(value, "metric", "min", "max", "stream", "population", "kind", "during", "from", "to");
+        YamlMap map = fields.map();
+        Threshold.Metric metric = map.required("metric").asEnum(Threshold.Metric.class);
+        double durationS = workload.duration().toMillis() / 1e3;
+        Double fromS = seconds(map, "from");
+        Double toS = seconds(map, "to");
+        double end = toS == null ? durationS : toS;
+        if (end > durationS || (fromS != null && fromS >= end)) {
+            throw map.error("the window must lie within the run's %ss, with 'from' before 'to'".formatted(durationS));
+        }
+        return fields.build(() -> new Threshold(
+                metric,
+                bound(map, "min", metric, rates),
+                bound(map, "max", metric, rates),
+                name(
+                        map,
+                        "stream",
+                        workload.streams().stream().map(Stream::name).toList()),
+                name(
+                        map,
+                        "population",
+                        workload.populations().stream().map(Population::name).toList()),
+                map.optional("kind").map(Fields::oneOrMore).orElse(List.of()).stream()
+                        .map(kind -> kind.asEnum(Kind.class))
+                        .collect(Collectors.toSet()),
+                name(
+                        map,
+                        "during",
+                        faults.stream().map(FaultPlan::id).distinct().toList()),
+                fromS,
+                toS));
+    }
+
+    private static @Nullable Double bound(YamlMap map, String key, Threshold.Metric metric, Rates rates) {
+        return map.optional(key)
+                .map(value ->
+                        metric == Threshold.Metric.GOODPUT_PER_S ? rates.perSecond(value) : value.asDouble(0, 1e12))
+                .orElse(null);
+    }
+
+    private static @Nullable Double seconds(YamlMap map, String key) {
+        return map.optional(key)
+                .map(value -> value.asDuration().toMillis() / 1e3)
+                .orElse(null);
+    }
+
+    private static @Nullable String name(YamlMap map, String key, List<String> known) {
+        if (!map.has(key)) {
+            return null;
+        }
+        YamlValue name = map.required(key);
+        if (!known.contains(name.asString())) {
+            throw name.error("there is no '%s'; the scenario has %s".formatted(name.asString(), known));
+        }
+        return name.asString();
+    }
+}

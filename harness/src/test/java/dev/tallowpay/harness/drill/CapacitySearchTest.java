@@ -1,0 +1,52 @@
+package dev.tallowpay.harness.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.harness.load.Trial;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CapacitySearchTest {
+    private static final Duration HOLD = Duration.ofSeconds(10);
+
+    @ParameterizedTest
+    @ValueSource(doubles = {700, 4_321, 80_000, 250_000})
+    void endsJustUnderTheTrueCapacity(double capacity) throws Exception {
+        assertThat(find((rate, _) -> trial(rate, rate <= capacity, false))
+                        .orElseThrow()
+                        .offeredPerS())
+                .isBetween(0.94 * capacity, capacity);
+    }
+
+    @Test
+    void aRateThatHoldsOnlyBrieflyDoesNotCount() throws Exception {
+        Optional<Trial> best =
+                find((rate, length) -> trial(rate, rate <= (length.equals(HOLD) ? 30_000 : 40_000), false));
+
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(25_000.0, 30_000.0);
+    }
+
+    @Test
+    void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
+        assertThat(find((rate, _) -> trial(rate, true, rate > 9_000))
+                        .orElseThrow()
+                        .offeredPerS())
+                .isLessThanOrEqualTo(9_000);
+    }
+
+    @Test
+    void aClusterThatHoldsNothingHasNoCapacity() throws Exception {
+        assertThat(find((rate, _) -> trial(rate, false, false))).isEmpty();
+    }
+
+    private static Optional<Trial> find(CapacitySearch.Trials trials) throws Exception {
+        return new CapacitySearch(trials).find(HOLD);
+    }
+
+    private static Trial trial(double rate, boolean good, boolean lagged) {
+        return new Trial(rate, rate, 1, 2, good ? 10 : 51, lagged);
+    }
+}

@@ -18,6 +18,7 @@
     <module>domain</module>
     <module>ledger</module>
     <module>pricing</module>
+    <module>tier-tests</module>
     <module>gateway</module>
     <module>node</module>
     <module>cluster</module>

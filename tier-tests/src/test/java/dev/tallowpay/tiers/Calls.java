@@ -1,0 +1,86 @@
+package dev.tallowpay.tiers;
+
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Basket;
+import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.Checkout;
+import dev.tallowpay.domain.Nothing;
+import dev.tallowpay.domain.Refund;
+import dev.tallowpay.domain.TopUp;
+import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.Item;
+
+
+/** Requests as a gateway would build them. Parties are given as subjects. */
+final class Calls {
+    private Calls() {}
+
+    static Request.Builder setPrice(String merchant, String key, String sku, long price) {
+        return by(merchant, key).setSetPrice(SetPrice.newBuilder().setSku(sku).setPrice(price));
+    }
+
+    static Request.Builder quote(String merchant, String sku, long quantity) {
+        return by("shopper:browser", "").setQuote(basket(merchant, sku, quantity));
+    }
+
+    static Request.Builder checkout(String shopper, String key, String merchant, String sku, long quantity, long total) {
+        return by(shopper, key)
+                .setCheckout(Checkout.newBuilder().setBasket(basket(merchant, sku, quantity)).setExpectedTotal(total));
+    }
+
+    static Request.Builder addToCart(String shopper, String key, String merchant, String sku, long quantity) {
+        return by(shopper, key).setAddToCart(line(merchant, sku, quantity));
+    }
+
+    static Request.Builder removeFromCart(String shopper, String key, String merchant, String sku) {
+        return by(shopper, key).setRemoveFromCart(line(merchant, sku, 0));
+    }
+
+    static Request.Builder cart(String shopper) {
+        return by(shopper, "").setReadCart(Nothing.getDefaultInstance());
+    }
+
+    static Request.Builder refund(String merchant, String key, String orderId, long amount) {
+        return by(merchant, key).setRefund(Refund.newBuilder().setOrderId(orderId).setAmount(amount));
+    }
+
+    static Request.Builder topUp(String operator, String key, String shopper, long amount) {
+        return by(operator, key).setTopUp(TopUp.newBuilder().setShopper(Party.SHOPPER.id(shopper)).setAmount(amount));
+    }
+
+    static Request.Builder account(String subject) {
+        return by(subject, "").setReadAccount(Nothing.getDefaultInstance());
+    }
+
+    static Request.Builder events(String subject, long after, int limit) {
+        return by(subject, "").setListEvents(Page.newBuilder().setAfter(after).setLimit(limit));
+    }
+
+    static Request.Builder orders(String subject, long after, int limit) {
+        return by(subject, "").setListOrders(Page.newBuilder().setAfter(after).setLimit(limit));
+    }
+
+    static Request.Builder lookUp(String subject, String key) {
+        return by(subject, key).setLookUpKey(Nothing.getDefaultInstance());
+    }
+
+    static Request.Builder close(String subject, String key) {
+        return by(subject, key).setCloseKey(Nothing.getDefaultInstance());
+    }
+
+    static CartLine line(String merchant, String sku, long quantity) {
+        return CartLine.newBuilder().setMerchant(Party.MERCHANT.id(merchant)).setSku(sku).setQuantity(quantity).build();
+    }
+
+    private static Basket.Builder basket(String merchant, String sku, long quantity) {
+        return Basket.newBuilder()
+                .setMerchant(Party.MERCHANT.id(merchant))
+                .addItems(Item.newBuilder().setSku(sku).setQuantity(quantity));
+    }
+
+    private static Request.Builder by(String caller, String key) {
+        return Request.newBuilder().setCaller(caller).setKey(key);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tallowpay.tiers;
+
+import java.util.List;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Limits;
+import dev.tallowpay.domain.Cart;
+import dev.tallowpay.domain.CartLine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CartsTest extends Shop {
+    CartsTest() throws IOException {}
+
+    @Test
+    void eachKeyAddsToTheLineOnceWithNoLedger() {
+        world.ledgers.forEach(ledger -> ledger.host().kill());
+        world.ask(Calls.addToCart(shopper, "a", merchant, "tea", 2));
+        world.ask(Calls.addToCart(shopper, "a", merchant, "tea", 2));
+        world.ask(Calls.addToCart(shopper, "b", merchant, "tea", 3));
+
+        assertThat(lines(shopper)).containsExactly(Calls.line(merchant, "tea", 5));
+        assertThat(lines("shopper:other")).isEmpty();
+    }
+
+    @Test
+    void aReplayedRemovalShowsTheFirstCartAndRemovesNothing() {
+        world.ask(Calls.setPrice(merchant, "p", "jam", 1));
+        world.ask(Calls.addToCart(shopper, "a", merchant, "tea", 1));
+        world.ask(Calls.addToCart(shopper, "b", merchant, "jam", 1));
+        Cart left = world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea")).getCart();
+        world.ask(Calls.addToCart(shopper, "d", merchant, "tea", 4));
+
+        assertThat(left.getLinesList()).containsExactly(Calls.line(merchant, "jam", 1));
+        assertThat(world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea")).getCart()).isEqualTo(left);
+        assertThat(lines(shopper)).contains(Calls.line(merchant, "tea", 4));
+    }
+
+    @Test
+    void linesAndQuantitiesAreBounded() {
+        for (int i = 0; i < Limits.MAX_LINES; i++) {
+            world.ask(Calls.setPrice(merchant, "p" + i, "sku" + i, 1));
+            world.ask(Calls.addToCart(shopper, "k" + i, merchant, "sku" + i, 1));
+        }
+
+        assertThat(add("a", "tea", 1).getDecline().getReason()).isEqualTo(Decline.Reason.CART_FULL);
+        assertThat(add("b", "sku0", Limits.MAX_QUANTITY).getDecline().getReason()).isEqualTo(Decline.Reason.CART_FULL);
+        assertThat(add("c", "sku0", Limits.MAX_QUANTITY - 1).hasAddedToCart()).isTrue();
+        assertThat(lines(shopper)).hasSize(Limits.MAX_LINES);
+    }
+
+    @Test
+    void anUnknownProductIsNotAdded() {
+        assertThat(add("a", "none", 1).getRejection().getSubject()).isEqualTo("none");
+        assertThat(lines(shopper)).isEmpty();
+    }
+
+    private Response add(String key, String sku, long quantity) {
+        return world.ask(Calls.addToCart(shopper, key, merchant, sku, quantity));
+    }
+
+    private List<CartLine> lines(String owner) {
+        return world.ask(Calls.cart(owner)).getCart().getLinesList();
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tallowpay.tiers;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.StoreRequest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CatalogTest extends Shop {
+    CatalogTest() throws IOException {}
+
+    @Test
+    void aStaleCopyDoesNotBurnAKey() {
+        teaPrice();
+        world.ask(Calls.setPrice(merchant, "p", "tea", 120));
+
+        assertThat(teaPrice()).as("the copy").isEqualTo(100);
+        assertThat(world.ask(buyTea("k", 1, 120)).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void aMismatchThatCannotBeCheckedIsRefusedAndLeavesTheKeyOpen() {
+        teaPrice();
+        world.ask(Calls.setPrice(merchant, "p", "tea", 120));
+        world.shardOf(merchant).freeze();
+
+        assertThat(world.attempt(0, buyTea("k", 1, 120))).isInstanceOf(Reply.Refused.class);
+        world.shardOf(merchant).thaw();
+        assertThat(world.ask(buyTea("k", 1, 120)).hasReceipt()).isTrue();
+    }
+
+    @Test
+    void theCopyCarriesAShortOutageWithoutWaitingAndNotALongOne() {
+        teaPrice();
+        world.shardOf(merchant).freeze();
+        for (int i = 0; i < 200; i++) {
+            long before = world.time.millis();
+            assertThat(teaPrice()).isEqualTo(100);
+            assertThat(world.time.millis() - before).isLessThan(10);
+            world.time.pass(Duration.ofMillis(100));
+        }
+        assertThat(world.ask(buyTea("k", 1, 100)).hasReceipt()).isTrue();
+
+        world.time.pass(Duration.ofSeconds(10));
+        assertThat(world.attempt(0, Calls.quote(merchant, "tea", 1))).isInstanceOf(Reply.Refused.class);
+    }
+
+    @Test
+    void anAnswerThatWaitedInAFrozenNodeDoesNotMakeItsCopyFresh() {
+        teaPrice();
+        Host node = world.pricing.getFirst().host();
+        world.onServed = (_, request) -> {
+            if (request.hasTail()) {
+                node.freeze();
+            }
+        };
+        world.time.runUntil(() -> !node.running());
+        world.onServed = (_, _) -> {};
+        World.answer(world.attempt(1, Calls.setPrice(merchant, "p", "tea", 120)));
+        world.time.pass(Duration.ofSeconds(31));
+        node.thaw();
+
+        assertThat(teaPrice()).isEqualTo(120);
+    }
+
+    @Test
+    void aCheckoutHeldUpBehindPricingCannotCommitAtAnAncientPrice() {
+        teaPrice();
+        world.shardOf(merchant).freeze();
+        world.time.pass(Duration.ofSeconds(20));
+        world.ledgers.forEach(ledger -> ledger.host().freeze());
+        world.send(0, buyTea("k", 1, 100), Duration.ofSeconds(30), _ -> {});
+        world.time.pass(Duration.ofSeconds(15));
+        world.ledgers.forEach(ledger -> ledger.host().thaw());
+        settle();
+
+        assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT);
+    }
+
+    @Test
+    void aCrowdForOneProductSharesTwoReads() {
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+            world.send(0, Calls.quote(merchant, "tea", 1), World.BUDGET, replies::add);
+        }
+        settle();
+
+        assertThat(replies).hasSize(500).allMatch(reply -> World.answer(reply).getQuote().getTotal() == 100);
+        assertThat(world.served(StoreRequest.KindCase.QUERY)).isBetween(1, 2);
+    }
+
+    @Test
+    void aNodePollsOnlyShardsThatItHasReadAndSeldomWhenIdle() {
+        world.time.pass(Duration.ofMinutes(1));
+        assertThat(world.served(StoreRequest.KindCase.TAIL)).isZero();
+
+        teaPrice();
+        world.time.pass(Duration.ofMinutes(1));
+        assertThat(world.served(StoreRequest.KindCase.TAIL)).isBetween(10, 13);
+    }
+
+    @Test
+    void aNodeThatMissedMoreChangesThanTheStoreKeepsDropsItsCopy() {
+        teaPrice();
+        world.pricing.getFirst().host().freeze();
+        World.answer(world.attempt(1, Calls.setPrice(merchant, "p", "tea", 120)));
+        for (int i = 0; i < 140_000; i++) {
+            world.send(1, Calls.setPrice(merchant, "p" + i, "jam", 1), World.BUDGET, World::answer);
+        }
+        world.time.pass(Duration.ofSeconds(6));
+        world.pricing.getFirst().host().thaw();
+        world.time.pass(Duration.ofMillis(100));
+
+        assertThat(world.pricing.getFirst().role().status()).containsEntry("prices_held", 0L);
+        assertThat(teaPrice()).isEqualTo(120);
+    }
+
+    private long teaPrice() {
+        return world.ask(Calls.quote(merchant, "tea", 1)).getQuote().getTotal();
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tallowpay.tiers;
+
+
+import dev.tallowpay.rpc.Messenger;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+
+/** What a tier sees of a {@link World}. */
+record FakeNode(World world, Peer self, Roster roster, Host loop, PrometheusRegistry metrics) implements Node {
+    @Override
+    public Service dependency(Tier tier) {
+        return (call, done) -> world.route(loop, tier, call, done);
+    }
+
+    @Override
+    public void serve(Service handler) {
+        loop.handler = handler;
+    }
+
+    @Override
+    public void advertise(Standing standing) {
+        // The world routes by whether a host is running.
+    }
+
+    @Override
+    public Messenger messenger() {
+        throw new UnsupportedOperationException("these tiers do not talk among themselves");
+    }
+
+    @Override
+    public WorkObserver observer() {
+        return WorkObserver.NONE;
+    }
+}

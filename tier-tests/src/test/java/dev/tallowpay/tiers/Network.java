@@ -1,0 +1,53 @@
+package dev.tallowpay.tiers;
+
+
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** Keeps the promises of a node's dependencies: a call is sent once, starts only in time, and ends by its deadline. */
+final class Network {
+    private final Random random;
+
+    /** The share of calls, and of replies, that vanish. */
+    double loss;
+
+    /** The share that is held up for as long as two seconds. */
+    double stragglers;
+
+    Network(Random random) {
+        this.random = random;
+    }
+
+    void call(Host from, Host to, Call call, Consumer<Reply> done) {
+        long remaining = call.context().deadline().remainingNanos(from.nanos());
+        if (remaining <= 0) {
+            done.accept(new Reply.Refused(Cause.EXPIRED));
+            return;
+        }
+        boolean[] ended = {false};
+        Consumer<Reply> end = reply -> {
+            if (!ended[0]) {
+                ended[0] = true;
+                done.accept(reply);
+            }
+        };
+        from.after(Duration.ofNanos(remaining), () -> end.accept(new Reply.Unknown(Cause.EXPIRED)));
+        carry(to, () -> {
+            if (!call.context().deadline().expiredAt(to.nanos())) {
+                Objects.requireNonNull(to.handler).call(call, reply -> carry(from, () -> end.accept(reply)));
+            }
+        });
+    }
+
+    private void carry(Host to, Runnable arrival) {
+        if (random.nextDouble() >= loss) {
+            long longest = random.nextDouble() < stragglers ? 2_000_000_000 : 2_000_000;
+            to.after(Duration.ofNanos(random.nextLong(100_000, longest)), arrival);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tallowpay.tiers;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import net.jqwik.api.Property;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.ShrinkingMode;
+import dev.tallowpay.store.api.StoreRequest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SettlementTest {
+    private static final Duration PROMISE = Duration.ofMillis(980);
+
+    @Property(tries = 30, seed = "3", shrinking = ShrinkingMode.OFF)
+    void aLedgerThatDiesHoldingAParcelDelaysItLessThanASecond(@ForAll long seed) throws IOException {
+        try (World world = new World(seed, 1, 6, 2)) {
+            world.time.pass(Duration.ofMillis(world.random.nextInt(3000)));
+            String shopper = world.subjectOn(1, "shopper:s");
+            world.ask(Calls.topUp(world.subjectOn(0, "operator:o"), "k", shopper, 5));
+            world.onServed = (call, request) -> {
+                if (request.hasPull() && call.shard() == 0) {
+                    // The one that looks often, which has most likely just taken the lease.
+                    world.ledgers.getFirst().host().kill();
+                }
+            };
+            world.time.pass(PROMISE);
+
+            assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 5);
+        }
+    }
+
+    @Test
+    void oneSurvivorOfManyTakesOverAndKeepsThePromise() throws IOException {
+        try (World world = new World(1, 1, 20, 2)) {
+            IntStream.range(0, 20).filter(i -> i != 7).forEach(i -> world.ledgers.get(i).host().kill());
+            String operator = world.subjectOn(0, "operator:o");
+            String shopper = world.subjectOn(1, "shopper:s");
+            long worstLate = 0;
+            for (int sent = 1; sent <= 600; sent++) {
+                world.ask(Calls.topUp(operator, "k" + sent, shopper, 1));
+                world.time.pass(Duration.ofMillis(100));
+                if (sent > 100) {
+                    worstLate = Math.max(worstLate, World.OPENING_CREDIT + sent - world.balance(shopper));
+                }
+            }
+            assertThat(worstLate).as("credits outstanding, at ten a second").isLessThan(10);
+        }
+    }
+
+    @Test
+    void aStalledDestinationHoldsUpNoOtherAndShowsAsLag() throws IOException {
+        try (World world = new World(1, 1, 1, 3)) {
+            String operator = world.subjectOn(0, "operator:o");
+            String stalled = world.subjectOn(1, "shopper:s");
+            String healthy = world.subjectOn(2, "shopper:s");
+            world.shardOf(stalled).freeze();
+            for (int second = 1; second <= 10; second++) {
+                for (int i = 0; i < 3000; i++) {
+                    world.send(0, Calls.topUp(operator, second + "/" + i, stalled, 1), World.BUDGET, World::answer);
+                }
+                world.ask(Calls.topUp(operator, "k" + second, healthy, 1));
+                world.time.pass(PROMISE);
+                assertThat(world.balance(healthy)).isEqualTo(World.OPENING_CREDIT + second);
+            }
+            assertThat(lagMillis(world)).isGreaterThan(9000);
+
+            world.shardOf(stalled).thaw();
+            world.time.pass(Duration.ofSeconds(2));
+            assertThat(world.balance(stalled)).isEqualTo(World.OPENING_CREDIT + 30_000);
+            assertThat(lagMillis(world)).isZero();
+        }
+    }
+
+    @Test
+    void idlePollsDoNotGrowWithTheNumberOfLedgers() throws IOException {
+        try (World world = new World(1, 1, 240, 2)) {
+            world.time.pass(Duration.ofSeconds(120));
+
+            assertThat(world.served(StoreRequest.KindCase.PULL) / 120 / 2).as("a shard, a second").isBetween(5, 14);
+            assertThat(world.served(StoreRequest.KindCase.ACKNOWLEDGE)).isZero();
+        }
+    }
+
+    private static long lagMillis(World world) {
+        return (Long) Objects.requireNonNull(world.ledgers.getFirst().role().status().get("settlement_lag_ms"));
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tallowpay.tiers;
+
+
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.state.RocksStateMachine;
+import dev.tallowpay.store.state.StateMachine;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** One shard's real state machine, with no replication. */
+final class Shard implements AutoCloseable {
+    final Host host;
+
+    private final Time time;
+    private final StateMachine state;
+
+    Shard(Time time, Path folder, int shard, int shards, BiConsumer<Call, StoreRequest> served) throws IOException {
+        this.time = time;
+        state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+        host = new Host(time);
+        host.handler = (call, done) -> {
+            byte[] answer = serve(call.body());
+            served.accept(call, call.as(StoreRequest.parser()));
+            done.accept(new Reply.Answer(answer));
+        };
+        host.every(Duration.ofMillis(100), state::maintain);
+    }
+
+    private byte[] serve(byte[] request) {
+        return StateMachine.isWrite(request)
+                ? state.apply(state.appliedIndex() + 1, 1, time.millis(), List.of(request), true)
+                        .getFirst()
+                : state.read(request, time.millis());
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+}

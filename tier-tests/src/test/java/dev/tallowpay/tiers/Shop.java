@@ -1,0 +1,34 @@
+package dev.tallowpay.tiers;
+
+import dev.tallowpay.domain.Request;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+
+/** A shopper and a merchant on different shards, and tea at 100. */
+abstract class Shop {
+    final World world;
+    final String shopper;
+    final String merchant;
+
+    Shop() throws IOException {
+        world = new World(1, 2, 2, 2);
+        shopper = world.subjectOn(0, "shopper:s");
+        merchant = world.subjectOn(1, "merchant:m");
+        world.ask(Calls.setPrice(merchant, "first-price", "tea", 100));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        world.close();
+    }
+
+    Request.Builder buyTea(String key, long quantity, long total) {
+        return Calls.checkout(shopper, key, merchant, "tea", quantity, total);
+    }
+
+    void settle() {
+        world.time.pass(Duration.ofSeconds(1));
+    }
+}

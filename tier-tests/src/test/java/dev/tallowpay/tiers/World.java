@@ -1,0 +1,187 @@
+package dev.tallowpay.tiers;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.EnumMap;
+import java.util.Random;
+import java.util.Comparator;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.Peer;
+
+import dev.tallowpay.domain.Requests;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.pricing.PricingRole;
+import dev.tallowpay.pricing.PricingSettings;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.StoreRequest;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Pricing nodes, ledgers and shards in one thread. The same seed gives the same run. */
+final class World implements AutoCloseable {
+    static final long OPENING_CREDIT = 10_000;
+    static final Duration BUDGET = Duration.ofSeconds(2);
+
+    record Member(Host host, Role role) {}
+
+    final Time time = new Time();
+    final Random random;
+    final Network network;
+    final Placement placement;
+    final List<Member> pricing = new ArrayList<>();
+    final List<Member> ledgers = new ArrayList<>();
+    final List<Shard> shards = new ArrayList<>();
+
+    /** Runs when a shard has served a call, before the reply leaves. */
+    BiConsumer<Call, StoreRequest> onServed = (_, _) -> {};
+
+    private final Path folder = Files.createTempDirectory("tallowpay-tiers");
+    private final Host gateway = new Host(time);
+    private final Roster roster;
+    private final Map<StoreRequest.KindCase, Integer> served = new EnumMap<>(StoreRequest.KindCase.class);
+    private int attempts;
+
+    World(long seed, int pricingNodes, int ledgerNodes, int shardCount) throws IOException {
+        this(seed, pricingNodes, ledgerNodes, shardCount, PricingSettings.forHeap(128 << 20));
+    }
+
+    World(long seed, int pricingNodes, int ledgerNodes, int shardCount, PricingSettings settings) throws IOException {
+        random = new Random(seed);
+        network = new Network(random);
+        placement = new Placement(shardCount);
+        roster = new Roster(Stream.of(
+                        slots(Tier.PRICING, pricingNodes),
+                        slots(Tier.LEDGER, ledgerNodes),
+                        slots(Tier.STORE, shardCount * Roster.REPLICAS))
+                .flatMap(List::stream)
+                .toList());
+        for (int i = 0; i < shardCount; i++) {
+            shards.add(new Shard(time, folder.resolve("shard-" + i), i, shardCount, (call, request) -> {
+                served.merge(request.getKindCase(), 1, Integer::sum);
+                onServed.accept(call, request);
+            }));
+        }
+        for (int i = 0; i < ledgerNodes; i++) {
+            ledgers.add(startLedger(i));
+        }
+        for (int i = 0; i < pricingNodes; i++) {
+            FakeNode node = node(Tier.PRICING, i);
+            pricing.add(new Member(node.loop(), PricingRole.start(node, settings)));
+        }
+    }
+
+    void restartLedger(int index) {
+        ledgers.get(index).host().kill();
+        ledgers.set(index, startLedger(index));
+    }
+
+    Host shardOf(String subject) {
+        return shards.get(placement.shardOf(subject)).host;
+    }
+
+    /** The first subject of the form prefix0, prefix1, ... that lives on the shard. */
+    String subjectOn(int shard, String prefix) {
+        return Stream.iterate(0, n -> n + 1)
+                .map(n -> prefix + n)
+                .filter(subject -> placement.shardOf(subject) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    int served(StoreRequest.KindCase kind) {
+        return served.getOrDefault(kind, 0);
+    }
+
+    /** Does what a gateway does, and returns the attempt's request id. */
+    String send(int pricingNode, Request.Builder request, Duration budget, Consumer<Reply> done) {
+        if (Requests.fault(request) != null) {
+            throw new IllegalArgumentException(Requests.fault(request));
+        }
+        String requestId = "r" + ++attempts;
+        byte[] body = request.clone()
+                .setRequestId(requestId)
+                .setFingerprint(Requests.fingerprint(request))
+                .build()
+                .toByteArray();
+        CallContext context =
+                CallContext.of(Requests.flow(request.getOperationCase()), Deadline.after(budget, time), Trace.NONE);
+        network.call(gateway, pricing.get(pricingNode).host(), new Call(context, placement.shardOf(request.getCaller()), body), done);
+        return requestId;
+    }
+
+    Reply attempt(int pricingNode, Request.Builder request) {
+        List<Reply> replies = new ArrayList<>();
+        send(pricingNode, request, BUDGET, replies::add);
+        time.runUntil(() -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    /** An attempt that must be answered. */
+    Response ask(Request.Builder request) {
+        return answer(attempt(0, request));
+    }
+
+    static Response answer(Reply reply) {
+        if (reply instanceof Reply.Answer answer) {
+            return answer.as(Response.parser());
+        }
+        throw new AssertionError("no answer: " + reply);
+    }
+
+    long balance(String subject) {
+        return ask(Calls.account(subject)).getAccount().getBalance();
+    }
+
+    void route(Host from, Tier tier, Call call, Consumer<Reply> done) {
+        if (tier == Tier.STORE) {
+            network.call(from, shards.get(call.shard()).host, call, done);
+            return;
+        }
+        List<Member> running = ledgers.stream().filter(ledger -> ledger.host().running()).toList();
+        List<Member> choices = running.isEmpty() ? ledgers : running;
+        network.call(from, choices.get(random.nextInt(choices.size())).host(), call, done);
+    }
+
+    @Override
+    public void close() throws IOException {
+        shards.forEach(Shard::close);
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private Member startLedger(int index) {
+        FakeNode node = node(Tier.LEDGER, index);
+        return new Member(node.loop(), LedgerRole.start(node, OPENING_CREDIT));
+    }
+
+    private FakeNode node(Tier tier, int index) {
+        return new FakeNode(this, roster.tier(tier).get(index), roster, new Host(time), new PrometheusRegistry());
+    }
+
+    private static List<Peer> slots(Tier tier, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> new Peer(tier, i, InetSocketAddress.createUnresolved("simulated", 1)))
+                .toList();
+    }
+}

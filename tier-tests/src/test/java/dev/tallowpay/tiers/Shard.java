@@ -34,7 +34,7 @@ final class Shard implements AutoCloseable {
 
     private byte[] serve(byte[] request) {
         return StateMachine.isWrite(request)
-                ? state.apply(state.appliedIndex() + 1, 1, time.millis(), List.of(request), true)
+                ? state.apply(state.appliedIndex() + 1, time.millis(), List.of(request), true)
                         .getFirst()
                 : state.read(request, time.millis());
     }

@@ -83,9 +83,13 @@ final class World implements AutoCloseable {
             ledgers.add(startLedger(i));
         }
         for (int i = 0; i < pricingNodes; i++) {
-            FakeNode node = node(Tier.PRICING, i);
-            pricing.add(new Member(node.loop(), PricingRole.start(node, settings)));
+            pricing.add(startPricing(i, settings));
         }
+    }
+
+    void restartPricing(int index, PricingSettings settings) {
+        pricing.get(index).host().kill();
+        pricing.set(index, startPricing(index, settings));
     }
 
     void restartLedger(int index) {
@@ -168,6 +172,11 @@ final class World implements AutoCloseable {
                 Files.delete(file);
             }
         }
+    }
+
+    private Member startPricing(int index, PricingSettings settings) {
+        FakeNode node = node(Tier.PRICING, index);
+        return new Member(node.loop(), PricingRole.start(node, settings));
     }
 
     private Member startLedger(int index) {

@@ -68,6 +68,21 @@ class CatalogTest extends Shop {
     }
 
     @Test
+    void aSlowReadCannotUndoAChangeThatTheFeedHasBrought() {
+        teaPrice();
+        world.onServed = (_, request) -> {
+            if (request.hasQuery()) {
+                world.onServed = (_, _) -> {};
+                world.send(1, Calls.setPrice(merchant, "p", "tea", 120), World.BUDGET, World::answer);
+                world.network.nextDelay = Duration.ofMillis(900);
+            }
+        };
+        assertThat(world.ask(buyTea("makes-a-read", 1, 1)).getDecline().getTotal()).isEqualTo(100);
+
+        assertThat(teaPrice()).isEqualTo(120);
+    }
+
+    @Test
     void aCheckoutHeldUpBehindPricingCannotCommitAtAnAncientPrice() {
         teaPrice();
         world.shardOf(merchant).freeze();

@@ -19,6 +19,9 @@ final class Network {
     /** The share that is held up for as long as two seconds. */
     double stragglers;
 
+    /** Added to the next message only. */
+    Duration nextDelay = Duration.ZERO;
+
     Network(Random random) {
         this.random = random;
     }
@@ -47,7 +50,8 @@ final class Network {
     private void carry(Host to, Runnable arrival) {
         if (random.nextDouble() >= loss) {
             long longest = random.nextDouble() < stragglers ? 2_000_000_000 : 2_000_000;
-            to.after(Duration.ofNanos(random.nextLong(100_000, longest)), arrival);
+            to.after(nextDelay.plusNanos(random.nextLong(100_000, longest)), arrival);
+ nextDelay = Duration.ZERO;
         }
     }
 }

@@ -1,20 +1,22 @@
 package dev.tallowpay.domain;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RequestsTest {
     /** Stored keys hold fingerprints, so a new recipe would turn their replays into mismatches. */
     @Test
     void theFingerprintIsFixedAndCoversOnlyTheOperation() {
-        Request.Builder request = setPrice("a", 1).setCaller("merchant:m").setKey("k").setRequestId("r");
+        Request.Builder request =
+                setPrice("a", 1).setCaller("merchant:m").setKey("k").setRequestId("r");
 
-        assertThat(HexFormat.of().formatHex(Requests.fingerprint(request).toByteArray())).isEqualTo("e430a3f48e9ff74e9c9f619372995212");
+        assertThat(HexFormat.of().formatHex(Requests.fingerprint(request).toByteArray()))
+                .isEqualTo("e430a3f48e9ff74e9c9f619372995212");
         assertThat(Requests.fingerprint(setPrice("a", 2))).isNotEqualTo(Requests.fingerprint(request));
     }
 
@@ -22,9 +24,11 @@ class RequestsTest {
     @ValueSource(longs = {Long.MIN_VALUE, -1, 0, Limits.MAX_AMOUNT + 1, Long.MAX_VALUE})
     void amountsOutOfRangeAreNamed(long amount) {
         assertThat(Requests.fault(setPrice("a", amount))).startsWith("price must be");
-        assertThat(Requests.fault(Request.newBuilder().setTopUp(TopUp.newBuilder().setShopper("s").setAmount(amount))))
+        assertThat(Requests.fault(Request.newBuilder()
+                        .setTopUp(TopUp.newBuilder().setShopper("s").setAmount(amount))))
                 .startsWith("amount must be");
-        assertThat(Requests.fault(Request.newBuilder().setRefund(Refund.newBuilder().setOrderId("o").setAmount(amount))))
+        assertThat(Requests.fault(Request.newBuilder()
+                        .setRefund(Refund.newBuilder().setOrderId("o").setAmount(amount))))
                 .startsWith("amount must be");
     }
 
@@ -42,6 +46,7 @@ class RequestsTest {
     }
 
     private static Request.Builder setPrice(String sku, long price) {
-        return Request.newBuilder().setSetPrice(SetPrice.newBuilder().setSku(sku).setPrice(price));
+        return Request.newBuilder()
+                .setSetPrice(SetPrice.newBuilder().setSku(sku).setPrice(price));
     }
 }

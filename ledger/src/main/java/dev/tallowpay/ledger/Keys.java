@@ -22,7 +22,10 @@ final class Keys {
     }
 
     private static KeyRef.Builder key(Request request) {
-        return KeyRef.newBuilder().setOwner(request.getCaller()).setKey(request.getKey());
+        return KeyRef.newBuilder()
+                .setOwner(request.getCaller())
+                .setKey(request.getKey())
+                .setRequestId(request.getRequestId());
     }
 
     private static void report(Exchange exchange, StoreRequest.Builder question) {

@@ -1,7 +1,6 @@
 package dev.tallowpay.ledger;
 
 import dev.tallowpay.domain.Background;
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Deliver;
@@ -26,17 +25,13 @@ final class Relay {
     /** How long credits wait for a ledger that died with them. */
     private static final int LEASE_MILLIS = 300;
 
-    /** Older than the usual carrier ever lets a credit get. */
-    private static final long OVERDUE_MILLIS = 500;
-
-    private static final Duration STAND_IN = Duration.ofSeconds(5);
-
     /** How long receipts wait for slower destinations, so that they can share one log command. */
     private static final Duration RECEIPT_WAIT = Duration.ofMillis(25);
 
     private final Loop loop;
     private final Background store;
     private final int source;
+    private final int rank;
     private final Counter delivered;
 
     /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
@@ -45,21 +40,22 @@ final class Relay {
     private final Receipts.Builder receipts = Receipts.newBuilder();
     private boolean moreBehindReceipts;
     private boolean pulling;
-    private Deadline neededUntil;
+    private boolean firstInLine;
     private long lagMillis;
     private long backlog;
 
-    Relay(Loop loop, Background store, int source, Counter delivered) {
+    Relay(Loop loop, Background store, int source, int rank, Counter delivered) {
         this.loop = loop;
         this.store = store;
         this.source = source;
         this.delivered = delivered;
-        neededUntil = new Deadline(loop.nanos());
+        this.rank = rank;
+        firstInLine = rank == 0;
     }
 
-    /** Whether this relay has lately delivered credits that others had left waiting. */
-    boolean needed() {
-        return !neededUntil.expiredAt(loop.nanos());
+    /** Whether, at the last pull, the source had not lately heard from a relay of a lower rank. */
+    boolean firstInLine() {
+        return firstInLine;
     }
 
     /** As of the last pull. */
@@ -76,7 +72,7 @@ final class Relay {
             return;
         }
         pulling = true;
-        Pull.Builder pull = Pull.newBuilder().setLeaseMillis(LEASE_MILLIS);
+        Pull.Builder pull = Pull.newBuilder().setLeaseMillis(LEASE_MILLIS).setRank(rank);
         delivering.stream().forEach(pull::addSkipDestinations);
         store.ask(
                 source,
@@ -87,22 +83,23 @@ final class Relay {
 
     private void pulled(Pulled pulled) {
         pulling = false;
+        firstInLine = !pulled.getOutranked();
         lagMillis = 0;
         backlog = 0;
-        Map<Integer, Backlog> streams = new HashMap<>();
+        Map<Integer, Long> waiting = new HashMap<>();
         for (Backlog stream : pulled.getBacklogsList()) {
-            streams.put(stream.getDestination(), stream);
+            waiting.put(stream.getDestination(), stream.getSends());
             lagMillis = Math.max(lagMillis, stream.getOldestAgeMillis());
             backlog += stream.getSends();
         }
         // A large answer may have left whole streams out.
         moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
-            deliver(parcel, streams.getOrDefault(parcel.getDestination(), Backlog.getDefaultInstance()));
+            deliver(parcel, waiting.getOrDefault(parcel.getDestination(), 0L) > parcel.getSendsCount());
         }
     }
 
-    private void deliver(Parcel parcel, Backlog stream) {
+    private void deliver(Parcel parcel, boolean moreBehind) {
         int destination = parcel.getDestination();
         delivering.set(destination);
         store.ask(
@@ -111,10 +108,7 @@ final class Relay {
                 answer -> {
                     delivering.clear(destination);
                     delivered.inc(parcel.getSendsCount());
-                    if (stream.getOldestAgeMillis() > OVERDUE_MILLIS) {
-                        neededUntil = Deadline.after(STAND_IN, loop);
-                    }
-                    moreBehindReceipts |= stream.getSends() > parcel.getSendsCount();
+                    moreBehindReceipts |= moreBehind;
                     collect(answer.getReceipts());
                 },
                 _ -> delivering.clear(destination));

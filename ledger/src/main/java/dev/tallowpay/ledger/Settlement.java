@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decides how often this ledger looks into each shard's outbox. No ledger knows whether another is
- * alive. For each shard, one looks often, two more look almost as often, and the rest look now and
- * then; the store's leases keep them from carrying the same parcel. A ledger that finds itself
- * carrying overdue credits looks often for a while, so any one survivor keeps money moving.
+ * Decides how often this ledger looks into each shard's outbox. For each shard the ledgers stand in a
+ * line. The first looks often, the next two almost as often, and the rest now and then; the store's
+ * leases keep them from carrying the same parcel. The shard tells each whether anyone ahead of it is
+ * still looking, and one that has nobody ahead looks often. So any one survivor keeps money moving.
  */
 final class Settlement {
     private static final Duration TICK = Duration.ofMillis(100);
@@ -25,7 +25,17 @@ final class Settlement {
     /** All the other ledgers together look into an outbox about once in this many ticks. */
     private static final int SWEEP_TICKS = 5;
 
-    private record Duty(Relay relay, int periodTicks, int phase, boolean watcher) {}
+    private record Duty(Relay relay, int rank, int usualTicks) {
+        boolean dueAt(long tick) {
+            // The rank spreads the slow lookers over their period.
+            return (tick + (long) rank * SWEEP_TICKS) % (relay.firstInLine() ? OFTEN_TICKS : usualTicks) == 0;
+        }
+
+        /** Whether the relay's last pull is recent enough to report. */
+        boolean watcher() {
+            return rank < WATCHERS || relay.firstInLine();
+        }
+    }
 
     private final List<Duty> duties = new ArrayList<>();
     private final Gauge lagSeconds;
@@ -53,9 +63,8 @@ final class Settlement {
         // With one shard every credit is made at once, and there is no outbox.
         for (int shard = 0; shards > 1 && shard < shards; shard++) {
             int rank = Math.floorMod(node.self().index() - shard * ledgers / shards, ledgers);
-            int period = rank == 0 ? OFTEN_TICKS : rank < WATCHERS ? BACKUP_TICKS : SWEEP_TICKS * (ledgers - WATCHERS);
-            Relay relay = new Relay(node.loop(), store, shard, delivered);
-            duties.add(new Duty(relay, period, rank * SWEEP_TICKS, rank < WATCHERS));
+            int usualTicks = rank < WATCHERS ? BACKUP_TICKS : SWEEP_TICKS * (ledgers - WATCHERS);
+            duties.add(new Duty(new Relay(node.loop(), store, shard, rank, delivered), rank, usualTicks));
         }
         if (!duties.isEmpty()) {
             node.loop().every(TICK, this::tick);
@@ -88,8 +97,7 @@ final class Settlement {
         }
         ticks++;
         for (Duty duty : duties) {
-            int period = duty.relay().needed() ? OFTEN_TICKS : duty.periodTicks();
-            if ((ticks + duty.phase()) % period == 0) {
+            if (duty.dueAt(ticks)) {
                 duty.relay().pull();
             }
         }

@@ -1,8 +1,8 @@
 package dev.tallowpay.ledger;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class OrderIdsTest {
     /** A replay computes the id again, so a new layout would rename stored orders. */

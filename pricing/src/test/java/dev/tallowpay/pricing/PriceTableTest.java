@@ -1,14 +1,14 @@
 package dev.tallowpay.pricing;
 
-import java.util.Random;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
-import dev.tallowpay.domain.Limits;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Limits;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class PriceTableTest {
     @Property(tries = 50, seed = "1")
@@ -37,7 +37,9 @@ class PriceTableTest {
         IntStream.range(0, 1_000_000).forEach(product -> table.put(name(product), product + 1, true));
 
         assertThat(table.full()).isFalse();
-        assertThat(IntStream.range(0, 1_000_000).filter(product -> table.get(name(product)) == product + 1).count())
+        assertThat(IntStream.range(0, 1_000_000)
+                        .filter(product -> table.get(name(product)) == product + 1)
+                        .count())
                 .isGreaterThan(999_000);
     }
 

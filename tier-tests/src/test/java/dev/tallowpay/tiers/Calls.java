@@ -1,17 +1,16 @@
 package dev.tallowpay.tiers;
 
-import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.CartLine;
-import dev.tallowpay.domain.Party;
-import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.Checkout;
-import dev.tallowpay.domain.Nothing;
-import dev.tallowpay.domain.Refund;
-import dev.tallowpay.domain.TopUp;
-import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Item;
-
+import dev.tallowpay.domain.Nothing;
+import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Refund;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.TopUp;
 
 /** Requests as a gateway would build them. Parties are given as subjects. */
 final class Calls {
@@ -25,9 +24,12 @@ final class Calls {
         return by("shopper:browser", "").setQuote(basket(merchant, sku, quantity));
     }
 
-    static Request.Builder checkout(String shopper, String key, String merchant, String sku, long quantity, long total) {
+    static Request.Builder checkout(
+            String shopper, String key, String merchant, String sku, long quantity, long total) {
         return by(shopper, key)
-                .setCheckout(Checkout.newBuilder().setBasket(basket(merchant, sku, quantity)).setExpectedTotal(total));
+                .setCheckout(Checkout.newBuilder()
+                        .setBasket(basket(merchant, sku, quantity))
+                        .setExpectedTotal(total));
     }
 
     static Request.Builder addToCart(String shopper, String key, String merchant, String sku, long quantity) {
@@ -43,11 +45,14 @@ final class Calls {
     }
 
     static Request.Builder refund(String merchant, String key, String orderId, long amount) {
-        return by(merchant, key).setRefund(Refund.newBuilder().setOrderId(orderId).setAmount(amount));
+        return by(merchant, key)
+                .setRefund(Refund.newBuilder().setOrderId(orderId).setAmount(amount));
     }
 
     static Request.Builder topUp(String operator, String key, String shopper, long amount) {
-        return by(operator, key).setTopUp(TopUp.newBuilder().setShopper(Party.SHOPPER.id(shopper)).setAmount(amount));
+        return by(operator, key)
+                .setTopUp(
+                        TopUp.newBuilder().setShopper(Party.SHOPPER.id(shopper)).setAmount(amount));
     }
 
     static Request.Builder account(String subject) {
@@ -71,7 +76,11 @@ final class Calls {
     }
 
     static CartLine line(String merchant, String sku, long quantity) {
-        return CartLine.newBuilder().setMerchant(Party.MERCHANT.id(merchant)).setSku(sku).setQuantity(quantity).build();
+        return CartLine.newBuilder()
+                .setMerchant(Party.MERCHANT.id(merchant))
+                .setSku(sku)
+                .setQuantity(quantity)
+                .build();
     }
 
     private static Basket.Builder basket(String merchant, String sku, long quantity) {

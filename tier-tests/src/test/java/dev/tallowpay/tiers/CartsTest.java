@@ -1,15 +1,15 @@
 package dev.tallowpay.tiers;
 
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import dev.tallowpay.domain.Response;
-import dev.tallowpay.domain.Decline;
-import dev.tallowpay.domain.Limits;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Limits;
+import dev.tallowpay.domain.Response;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class CartsTest extends Shop {
     CartsTest() throws IOException {}
@@ -30,11 +30,14 @@ class CartsTest extends Shop {
         world.ask(Calls.setPrice(merchant, "p", "jam", 1));
         world.ask(Calls.addToCart(shopper, "a", merchant, "tea", 1));
         world.ask(Calls.addToCart(shopper, "b", merchant, "jam", 1));
-        Cart left = world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea")).getCart();
+        Cart left =
+                world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea")).getCart();
         world.ask(Calls.addToCart(shopper, "d", merchant, "tea", 4));
 
         assertThat(left.getLinesList()).containsExactly(Calls.line(merchant, "jam", 1));
-        assertThat(world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea")).getCart()).isEqualTo(left);
+        assertThat(world.ask(Calls.removeFromCart(shopper, "c", merchant, "tea"))
+                        .getCart())
+                .isEqualTo(left);
         assertThat(lines(shopper)).contains(Calls.line(merchant, "tea", 4));
     }
 
@@ -46,7 +49,8 @@ class CartsTest extends Shop {
         }
 
         assertThat(add("a", "tea", 1).getDecline().getReason()).isEqualTo(Decline.Reason.CART_FULL);
-        assertThat(add("b", "sku0", Limits.MAX_QUANTITY).getDecline().getReason()).isEqualTo(Decline.Reason.CART_FULL);
+        assertThat(add("b", "sku0", Limits.MAX_QUANTITY).getDecline().getReason())
+                .isEqualTo(Decline.Reason.CART_FULL);
         assertThat(add("c", "sku0", Limits.MAX_QUANTITY - 1).hasAddedToCart()).isTrue();
         assertThat(lines(shopper)).hasSize(Limits.MAX_LINES);
     }

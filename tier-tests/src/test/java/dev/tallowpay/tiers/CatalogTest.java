@@ -1,14 +1,14 @@
 package dev.tallowpay.tiers;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.StoreRequest;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class CatalogTest extends Shop {
     CatalogTest() throws IOException {}
@@ -77,7 +77,8 @@ class CatalogTest extends Shop {
                 world.network.nextDelay = Duration.ofMillis(900);
             }
         };
-        assertThat(world.ask(buyTea("makes-a-read", 1, 1)).getDecline().getTotal()).isEqualTo(100);
+        assertThat(world.ask(buyTea("makes-a-read", 1, 1)).getDecline().getTotal())
+                .isEqualTo(100);
 
         assertThat(teaPrice()).isEqualTo(120);
     }
@@ -104,7 +105,9 @@ class CatalogTest extends Shop {
         }
         settle();
 
-        assertThat(replies).hasSize(500).allMatch(reply -> World.answer(reply).getQuote().getTotal() == 100);
+        assertThat(replies)
+                .hasSize(500)
+                .allMatch(reply -> World.answer(reply).getQuote().getTotal() == 100);
         assertThat(world.served(StoreRequest.KindCase.QUERY)).isBetween(1, 2);
     }
 

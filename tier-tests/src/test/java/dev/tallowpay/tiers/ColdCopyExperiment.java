@@ -1,17 +1,16 @@
 package dev.tallowpay.tiers;
 
-import java.util.Random;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.time.Duration;
-import dev.tallowpay.store.api.StoreRequest;
-import dev.tallowpay.pricing.PricingSettings;
-import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Item;
-
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.pricing.PricingSettings;
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
 
 /**
  * What a pricing node that starts with no prices asks of the store, for several sizes of prefetch.
@@ -33,9 +32,12 @@ final class ColdCopyExperiment {
         double[] skus = zipf(SKUS);
         try (World world = new World(1, 1, 1, 10)) {
             stock(world);
-            System.out.println("prefetch | queries per basket until 10, 30, 60, 120, 300 s | queries | held | CPU s (first row warms up)");
+            System.out.println(
+                    "prefetch | queries per basket until 10, 30, 60, 120, 300 s | queries | held | CPU s (first row warms up)");
             for (int rows : PREFETCH_ROWS) {
-                world.restartPricing(0, new PricingSettings(PricingSettings.forHeap(128 << 20).tableBytes(), rows));
+                world.restartPricing(
+                        0,
+                        new PricingSettings(PricingSettings.forHeap(128 << 20).tableBytes(), rows));
                 long cpuBefore = threads.getCurrentThreadCpuTime();
                 int first = world.served(StoreRequest.KindCase.QUERY);
                 System.out.printf("%8d |", rows);
@@ -69,14 +71,18 @@ final class ColdCopyExperiment {
     private static Request.Builder basket(Random random, double[] merchants, double[] skus) {
         Request.Builder quote = Calls.quote("merchant:m" + draw(random, merchants), "sku" + draw(random, skus), 1);
         for (int more = random.nextInt(3); more > 0; more--) {
-            quote.getQuoteBuilder().addItems(Item.newBuilder().setSku("sku" + draw(random, skus)).setQuantity(1));
+            quote.getQuoteBuilder()
+                    .addItems(
+                            Item.newBuilder().setSku("sku" + draw(random, skus)).setQuantity(1));
         }
         return quote;
     }
 
     /** Cumulative weights. */
     private static double[] zipf(int ranks) {
-        double[] weights = IntStream.rangeClosed(1, ranks).mapToDouble(rank -> Math.pow(rank, -SKEW)).toArray();
+        double[] weights = IntStream.rangeClosed(1, ranks)
+                .mapToDouble(rank -> Math.pow(rank, -SKEW))
+                .toArray();
         Arrays.parallelPrefix(weights, Double::sum);
         return weights;
     }

@@ -1,26 +1,26 @@
 package dev.tallowpay.tiers;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Random;
-import java.io.IOException;
-import java.time.Duration;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.ShrinkingMode;
-import dev.tallowpay.rpc.Reply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Event;
+import dev.tallowpay.domain.Events;
+import dev.tallowpay.domain.KeyState;
+import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Receipt;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
-import dev.tallowpay.domain.KeyState;
-import dev.tallowpay.domain.Events;
-import dev.tallowpay.domain.Event;
-import dev.tallowpay.domain.Receipt;
-import dev.tallowpay.domain.Party;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallowpay.rpc.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 
 /**
  * Checkouts, refunds and top-ups with racing keys, while messages are lost or held up and ledgers
@@ -71,13 +71,15 @@ class ConservationTest {
         if (kind < 5 && !orders.isEmpty()) {
             Order order = orders.get(orders.size() - 1 - random.nextInt(Math.min(8, orders.size())));
             long amount = random.nextLong(1, order.receipt().getTotal() + 1);
-            Request.Builder refund = Calls.refund(order.merchant(), key, order.receipt().getOrderId(), amount);
+            Request.Builder refund =
+                    Calls.refund(order.merchant(), key, order.receipt().getOrderId(), amount);
             return new Intention(refund, order.shopper(), amount, new ArrayList<>());
         }
         String merchant = "merchant:m" + random.nextInt(4);
         int quantity = random.nextInt(1, 4);
         long total = PRICE * quantity;
-        return new Intention(Calls.checkout(shopper, key, merchant, "tea", quantity, total), merchant, total, new ArrayList<>());
+        return new Intention(
+                Calls.checkout(shopper, key, merchant, "tea", quantity, total), merchant, total, new ArrayList<>());
     }
 
     private static void attempt(World world, Intention intention, List<Order> orders) {
@@ -85,7 +87,10 @@ class ConservationTest {
         String requestId = world.send(world.random.nextInt(2), intention.request(), World.BUDGET, reply -> {
             replies.add(reply);
             if (reply instanceof Reply.Answer && World.answer(reply).hasReceipt()) {
-                orders.add(new Order(intention.payee(), intention.request().getCaller(), World.answer(reply).getReceipt()));
+                orders.add(new Order(
+                        intention.payee(),
+                        intention.request().getCaller(),
+                        World.answer(reply).getReceipt()));
             }
         });
         intention.attempts().add(new Attempt(requestId, replies));
@@ -114,8 +119,10 @@ class ConservationTest {
             Response fate = world.ask(Calls.close(request.getCaller(), request.getKey()));
             intention.attempts().forEach(attempt -> agreesWith(fate, attempt));
             if (fate.getKeyState() == KeyState.KEY_STATE_APPLIED) {
-                changes.computeIfAbsent(request.getCaller(), _ -> new ArrayList<>()).add(-intention.amount());
-                changes.computeIfAbsent(intention.payee(), _ -> new ArrayList<>()).add(intention.amount());
+                changes.computeIfAbsent(request.getCaller(), _ -> new ArrayList<>())
+                        .add(-intention.amount());
+                changes.computeIfAbsent(intention.payee(), _ -> new ArrayList<>())
+                        .add(intention.amount());
                 if (request.hasRefund()) {
                     refunded.merge(request.getRefund().getOrderId(), intention.amount(), Long::sum);
                 }
@@ -123,7 +130,8 @@ class ConservationTest {
         }
         assertThat(refunded).hasSizeGreaterThan(10);
         for (Order order : orders) {
-            assertThat(refunded.getOrDefault(order.receipt().getOrderId(), 0L)).isLessThanOrEqualTo(order.receipt().getTotal());
+            assertThat(refunded.getOrDefault(order.receipt().getOrderId(), 0L))
+                    .isLessThanOrEqualTo(order.receipt().getTotal());
         }
         changes.forEach((party, expected) -> auditBooks(world, party, expected));
     }
@@ -151,7 +159,9 @@ class ConservationTest {
                 seen.add(event.getChange());
                 balance += event.getChange();
                 assertThat(event.getSequence()).isEqualTo(seen.size());
-                assertThat(balance >= 0 || Party.of(party) == Party.OPERATOR).as("%s is solvent", party).isTrue();
+                assertThat(balance >= 0 || Party.of(party) == Party.OPERATOR)
+                        .as("%s is solvent", party)
+                        .isTrue();
             }
         }
         assertThat(seen).as(party).containsExactlyInAnyOrderElementsOf(expected);

@@ -1,6 +1,5 @@
 package dev.tallowpay.tiers;
 
-
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;

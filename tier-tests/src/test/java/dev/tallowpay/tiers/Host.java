@@ -1,13 +1,11 @@
 package dev.tallowpay.tiers;
 
-
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Service;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated process: a loop that can be frozen or killed. */

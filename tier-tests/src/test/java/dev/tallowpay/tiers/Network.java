@@ -1,6 +1,5 @@
 package dev.tallowpay.tiers;
 
-
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
@@ -51,7 +50,7 @@ final class Network {
         if (random.nextDouble() >= loss) {
             long longest = random.nextDouble() < stragglers ? 2_000_000_000 : 2_000_000;
             to.after(nextDelay.plusNanos(random.nextLong(100_000, longest)), arrival);
- nextDelay = Duration.ZERO;
+            nextDelay = Duration.ZERO;
         }
     }
 }

@@ -1,20 +1,20 @@
 package dev.tallowpay.tiers;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import dev.tallowpay.domain.Request;
-import dev.tallowpay.domain.Response;
-import dev.tallowpay.domain.Rejection;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Events;
 import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.Limits;
-import dev.tallowpay.domain.Basket;
-import dev.tallowpay.domain.Events;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class PaymentsTest extends Shop {
     PaymentsTest() throws IOException {}
@@ -26,7 +26,8 @@ class PaymentsTest extends Shop {
         settle();
 
         assertThat(first.getReceipt().getTotal()).isEqualTo(200);
-        assertThat(world.ask(buyTea("k", 2, 200))).isEqualTo(first.toBuilder().setReplayed(true).build());
+        assertThat(world.ask(buyTea("k", 2, 200)))
+                .isEqualTo(first.toBuilder().setReplayed(true).build());
         assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT - 200);
         assertThat(world.balance(merchant)).isEqualTo(200);
     }
@@ -36,7 +37,8 @@ class PaymentsTest extends Shop {
         world.ask(buyTea("k", 2, 200));
 
         assertThat(rejection(buyTea("k", 1, 100))).isEqualTo(Rejection.Reason.KEY_REUSED);
-        assertThat(rejection(Calls.checkout(shopper, "k", merchant, "none", 1, 1))).isEqualTo(Rejection.Reason.KEY_REUSED);
+        assertThat(rejection(Calls.checkout(shopper, "k", merchant, "none", 1, 1)))
+                .isEqualTo(Rejection.Reason.KEY_REUSED);
         assertThat(rejection(Calls.addToCart(shopper, "k", merchant, "tea", 1))).isEqualTo(Rejection.Reason.KEY_REUSED);
     }
 
@@ -69,7 +71,8 @@ class PaymentsTest extends Shop {
 
     @Test
     void theLastUnitCanBeSpent() {
-        assertThat(world.ask(buyTea("all", 100, World.OPENING_CREDIT)).hasReceipt()).isTrue();
+        assertThat(world.ask(buyTea("all", 100, World.OPENING_CREDIT)).hasReceipt())
+                .isTrue();
         assertThat(world.balance(shopper)).isZero();
     }
 
@@ -92,11 +95,14 @@ class PaymentsTest extends Shop {
         world.ask(buyTea("other", 5, 500));
         settle();
 
-        assertThat(world.ask(Calls.refund(merchant, "a", order, 200)).hasRefunded()).isTrue();
+        assertThat(world.ask(Calls.refund(merchant, "a", order, 200)).hasRefunded())
+                .isTrue();
         assertThat(decline(Calls.refund(merchant, "b", order, 101))).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
-        assertThat(world.ask(Calls.refund(merchant, "c", order, 100)).hasRefunded()).isTrue();
+        assertThat(world.ask(Calls.refund(merchant, "c", order, 100)).hasRefunded())
+                .isTrue();
         assertThat(decline(Calls.refund(merchant, "d", order, 1))).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
-        assertThat(world.ask(Calls.refund(merchant, "a", order, 200)).getReplayed()).isTrue();
+        assertThat(world.ask(Calls.refund(merchant, "a", order, 200)).getReplayed())
+                .isTrue();
         settle();
         assertThat(world.balance(merchant)).isEqualTo(500);
         assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT - 500);
@@ -104,7 +110,8 @@ class PaymentsTest extends Shop {
 
     @Test
     void aRefundThatOvertakesItsOrderKeepsItsKey() {
-        Request.Builder refund = Calls.refund(merchant, "r", world.ask(buyTea("k", 1, 100)).getReceipt().getOrderId(), 100);
+        Request.Builder refund = Calls.refund(
+                merchant, "r", world.ask(buyTea("k", 1, 100)).getReceipt().getOrderId(), 100);
 
         assertThat(rejection(refund)).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
         settle();
@@ -128,7 +135,9 @@ class PaymentsTest extends Shop {
         String sku = "s".repeat(Limits.MAX_SKU_BYTES);
         String key = "k".repeat(Limits.MAX_KEY_BYTES);
         world.ask(Calls.setPrice(seller, "p", sku, 5));
-        String order = world.ask(Calls.checkout(buyer, key, seller, sku, 1, 5)).getReceipt().getOrderId();
+        String order = world.ask(Calls.checkout(buyer, key, seller, sku, 1, 5))
+                .getReceipt()
+                .getOrderId();
         settle();
 
         assertThat(world.ask(Calls.refund(seller, key, order, 5)).hasRefunded()).isTrue();
@@ -137,11 +146,14 @@ class PaymentsTest extends Shop {
     @Test
     void anOperatorCanIssueOnlySoMuch() {
         for (int i = 0; i < 1000; i++) {
-            assertThat(world.ask(Calls.topUp("operator:o", "t" + i, shopper, Limits.MAX_AMOUNT)).hasToppedUp()).isTrue();
+            assertThat(world.ask(Calls.topUp("operator:o", "t" + i, shopper, Limits.MAX_AMOUNT))
+                            .hasToppedUp())
+                    .isTrue();
         }
         settle();
 
-        assertThat(decline(Calls.topUp("operator:o", "one-more", shopper, 1))).isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
+        assertThat(decline(Calls.topUp("operator:o", "one-more", shopper, 1)))
+                .isEqualTo(Decline.Reason.ISSUE_LIMIT_REACHED);
         assertThat(world.balance(shopper) + world.balance("operator:o")).isEqualTo(World.OPENING_CREDIT);
     }
 
@@ -154,7 +166,8 @@ class PaymentsTest extends Shop {
 
         assertThat(rejection(buy)).isEqualTo(Rejection.Reason.TOTAL_TOO_LARGE);
         assertThat(rejection(Calls.quote(merchant, "gold", 2))).isEqualTo(Rejection.Reason.TOTAL_TOO_LARGE);
-        assertThat(world.ask(Calls.quote(merchant, "gold", 1)).getQuote().getTotal()).isEqualTo(Limits.MAX_AMOUNT);
+        assertThat(world.ask(Calls.quote(merchant, "gold", 1)).getQuote().getTotal())
+                .isEqualTo(Limits.MAX_AMOUNT);
     }
 
     @Test

@@ -1,16 +1,19 @@
 package dev.tallowpay.tiers;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import net.jqwik.api.Property;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import dev.tallowpay.store.api.StoreRequest;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 class SettlementTest {
     private static final Duration PROMISE = Duration.ofMillis(980);
@@ -36,7 +39,9 @@ class SettlementTest {
     @Test
     void oneSurvivorOfManyTakesOverAndKeepsThePromise() throws IOException {
         try (World world = new World(1, 1, 20, 2)) {
-            IntStream.range(0, 20).filter(i -> i != 7).forEach(i -> world.ledgers.get(i).host().kill());
+            IntStream.range(0, 20)
+                    .filter(i -> i != 7)
+                    .forEach(i -> world.ledgers.get(i).host().kill());
             String operator = world.subjectOn(0, "operator:o");
             String shopper = world.subjectOn(1, "shopper:s");
             long worstLate = 0;
@@ -48,6 +53,19 @@ class SettlementTest {
                 }
             }
             assertThat(worstLate).as("credits outstanding, at ten a second").isLessThan(10);
+
+            world.restartLedger(0);
+            world.time.pass(Duration.ofSeconds(1));
+            List<Integer> ranks = new ArrayList<>();
+            world.onServed = (call, request) -> {
+                if (request.hasPull() && call.shard() == 0) {
+                    ranks.add(request.getPull().getRank());
+                }
+            };
+            world.time.pass(Duration.ofSeconds(8));
+            assertThat(Collections.frequency(ranks, 7))
+                    .as("pulls once the first is back")
+                    .isLessThanOrEqualTo(1);
         }
     }
 
@@ -78,14 +96,17 @@ class SettlementTest {
     @Test
     void idlePollsDoNotGrowWithTheNumberOfLedgers() throws IOException {
         try (World world = new World(1, 1, 240, 2)) {
-            world.time.pass(Duration.ofSeconds(120));
+            world.time.pass(Duration.ofMinutes(2));
 
-            assertThat(world.served(StoreRequest.KindCase.PULL) / 120 / 2).as("a shard, a second").isBetween(5, 14);
+            assertThat(world.served(StoreRequest.KindCase.PULL) / 120 / 2)
+                    .as("a shard, a second")
+                    .isBetween(5, 14);
             assertThat(world.served(StoreRequest.KindCase.ACKNOWLEDGE)).isZero();
         }
     }
 
     private static long lagMillis(World world) {
-        return (Long) Objects.requireNonNull(world.ledgers.getFirst().role().status().get("settlement_lag_ms"));
+        return (Long)
+                Objects.requireNonNull(world.ledgers.getFirst().role().status().get("settlement_lag_ms"));
     }
 }

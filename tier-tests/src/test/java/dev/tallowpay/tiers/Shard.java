@@ -1,6 +1,5 @@
 package dev.tallowpay.tiers;
 
-
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.StoreRequest;
@@ -34,7 +33,7 @@ final class Shard implements AutoCloseable {
 
     private byte[] serve(byte[] request) {
         return StateMachine.isWrite(request)
-                ? state.apply(state.appliedIndex() + 1, time.millis(), List.of(request), true)
+                ? state.apply(state.appliedIndex() + 1, 1, time.millis(), List.of(request), true)
                         .getFirst()
                 : state.read(request, time.millis());
     }

@@ -1,7 +1,6 @@
 package dev.tallowpay.tiers;
 
 import dev.tallowpay.domain.Request;
-
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;

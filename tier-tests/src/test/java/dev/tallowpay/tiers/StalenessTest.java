@@ -1,18 +1,18 @@
 package dev.tallowpay.tiers;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.io.IOException;
-import java.time.Duration;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.ShrinkingMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.pricing.PricingSettings;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.Mutation;
-import dev.tallowpay.pricing.PricingSettings;
-import dev.tallowpay.domain.Request;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 
 /** Quotes race price changes. Every price is used once, so a quote shows which change it saw. */
 class StalenessTest {
@@ -76,7 +76,11 @@ class StalenessTest {
         World world = new World(seed, 3, 1, 2, cramped ? CRAMPED : PricingSettings.forHeap(128 << 20));
         world.onServed = (_, request) -> {
             if (request.hasTransaction()) {
-                Mutation.Put put = request.getTransaction().getBranches(0).getSends(0).getMutations(0).getPut();
+                Mutation.Put put = request.getTransaction()
+                        .getBranches(0)
+                        .getSends(0)
+                        .getMutations(0)
+                        .getPut();
                 Long old = current.put(put.getRow(), put.getNumber());
                 if (old != null) {
                     replacedAt.put(old, world.time.millis());

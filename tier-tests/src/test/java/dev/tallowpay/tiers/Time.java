@@ -1,6 +1,5 @@
 package dev.tallowpay.tiers;
 
-
 import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,27 +1,20 @@
 package dev.tallowpay.tiers;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.EnumMap;
-import java.util.Random;
-import java.util.Comparator;
-import dev.tallowpay.rpc.Call;
-import dev.tallowpay.rpc.CallContext;
-import dev.tallowpay.rpc.Reply;
-import dev.tallowpay.rpc.Role;
-import dev.tallowpay.rpc.Roster;
-import dev.tallowpay.rpc.Tier;
-import dev.tallowpay.rpc.Trace;
-import dev.tallowpay.rpc.Peer;
-
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.pricing.PricingSettings;
-import dev.tallowpay.domain.Request;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -30,6 +23,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -127,7 +126,11 @@ final class World implements AutoCloseable {
                 .toByteArray();
         CallContext context =
                 CallContext.of(Requests.flow(request.getOperationCase()), Deadline.after(budget, time), Trace.NONE);
-        network.call(gateway, pricing.get(pricingNode).host(), new Call(context, placement.shardOf(request.getCaller()), body), done);
+        network.call(
+                gateway,
+                pricing.get(pricingNode).host(),
+                new Call(context, placement.shardOf(request.getCaller()), body),
+                done);
         return requestId;
     }
 
@@ -159,7 +162,8 @@ final class World implements AutoCloseable {
             network.call(from, shards.get(call.shard()).host, call, done);
             return;
         }
-        List<Member> running = ledgers.stream().filter(ledger -> ledger.host().running()).toList();
+        List<Member> running =
+                ledgers.stream().filter(ledger -> ledger.host().running()).toList();
         List<Member> choices = running.isEmpty() ? ledgers : running;
         network.call(from, choices.get(random.nextInt(choices.size())).host(), call, done);
     }

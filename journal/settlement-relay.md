@@ -1,0 +1,28 @@
+# Who carries the outbox
+
+A credit has to reach another shard within a second. Any ledger may die or freeze, there is no coordinator to say which,
+and there can be 240 ledgers for 40 shards. Safety is the store's business (sequence numbers at the destination), so the
+only question is who pulls, and how often.
+
+| Option | Pulls a second on each shard, with 240 ledgers | When the carriers die |
+|---|---|---|
+| Every ledger pulls every 200 ms | 1,200 (by arithmetic) | Nothing happens |
+| Three fixed ledgers a shard | 12 (by arithmetic) | With all three gone, that shard's credits never move |
+| A line; whoever delivers an overdue credit stands in for 5 s | 14 at most, in `SettlementTest` | Built first. See below. |
+| **A line; the shard says who is ahead** | The same | The first survivor takes over and stays |
+
+The third looked enough, and needed nothing from the store. The test that kills 19 of 20 ledgers showed its flaw: a
+stand-in that does its job well sees no overdue credit, so after 5 s it concluded that it was not needed, and went back to
+pulling every 8.5 s. At ten credits a second, up to 31 were outstanding, where the promise allows fewer than 10. With 240
+ledgers the gap would have been two minutes. It is in the commit "Add the pricing and ledger tiers".
+
+From the outbox alone, a ledger cannot tell "the usual carrier is back" from "I am keeping up". The shard can, because it
+sees every pull. A pull now carries the ledger's place in line, and the answer says whether one from further ahead came in
+the last second. That is two numbers in the leader's memory, and losing them costs a few extra pulls. It also removed two
+constants from the relay, and works when the outbox is empty.
+
+The second and third in line pull every 300 ms regardless. Waiting for the shard to notice the first one's silence would
+use up the whole second; this way a ledger that dies with a parcel costs its 300 ms lease and one backup period.
+
+A period of 200 ms, and not less, keeps parcels large. With 40 shards there are 1,560 streams, and each delivery is a
+command in a log: 7,800 a second at most, whatever the rate of checkouts, until parcels fill and the relay pulls back to back.

@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Clock;
-import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.SurgeHold;
 import dev.tallowpay.overload.TicketOffice;
@@ -18,19 +17,16 @@ final class Reception {
 
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LEAST_HINT_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final int REMEMBERED_BOOKINGS = 1 << 18;
 
     private final Clock clock;
     private final UnansweredIntentions unanswered;
     private final TicketOffice tickets;
-    private final RecentHashes booked;
     private final SurgeHold surgeHold;
 
     Reception(Clock clock, UnansweredIntentions unanswered) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
-        this.booked = new RecentHashes(REMEMBERED_BOOKINGS, clock);
         this.surgeHold = new SurgeHold(clock);
     }
 
@@ -50,13 +46,14 @@ final class Reception {
         if (reply instanceof Reply.Answer) {
             if (visit != Visit.FIRST) {
                 unanswered.remove(attempt.intention());
-                booked.remove(attempt.intention());
             }
             return new Verdict(reply, 0, null);
         }
-        remember(attempt);
-        // One slot for each intention at a time: a caller who comes back early cannot fill the book.
-        boolean holdsSlot = visit == Visit.WALK_IN && booked.contains(attempt.intention());
+        // One slot for each intention at a time, over all gateways: a caller who comes back early cannot fill the book.
+        boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
+        if (attempt.keyed() || attempt.number() == 0) {
+            unanswered.add(attempt.intention());
+        }
         OptionalLong wait = holdsSlot ? OptionalLong.empty() : path.book(patienceLeft(attempt));
         return verdict(attempt, reply, wait, path.backlogNanos());
     }
@@ -67,18 +64,14 @@ final class Reception {
      * booking them on top would fill the same seconds twice.
      */
     Verdict afterOwnSilence(Attempt attempt) {
-        remember(attempt);
+        if (attempt.number() == 0) {
+            unanswered.add(attempt.intention());
+        }
         long patience = attempt.patienceNanos() > 0
                 ? attempt.patienceNanos() - attempt.deadline().remainingNanos(attempt.arrivedAt())
                 : USUAL_PATIENCE_NANOS;
         OptionalLong wait = RetryPlan.afterSilence(patience, ThreadLocalRandom.current());
         return verdict(attempt, new Reply.Refused(Cause.EXPIRED), wait, 0);
-    }
-
-    private void remember(Attempt attempt) {
-        if (attempt.keyed() || attempt.number() == 0) {
-            unanswered.add(attempt.intention());
-        }
     }
 
     private long patienceLeft(Attempt attempt) {
@@ -92,7 +85,6 @@ final class Reception {
             return new Verdict(
                     reply, SHORTEST_HINT_NANOS + ThreadLocalRandom.current().nextLong(spread), null);
         }
-        booked.add(attempt.intention());
         return new Verdict(reply, wait.getAsLong(), tickets.issue(attempt.intention(), wait.getAsLong()));
     }
 }

@@ -1,0 +1,140 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.rpc.Reply;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Half the crowd is our own client; the other half comes back every second, at any gateway, whatever it is told. */
+class CoordinatedEdgeTest {
+    private static final int PER_GATEWAY = 1000;
+    private static final long PATIENCE = 30 * SECOND;
+
+    /** What the rude half puts in its headers. */
+    enum Manner {
+        UNMARKED,
+        ALWAYS_FIRST,
+        MARKED_WITH_OLD_TICKET
+    }
+
+    private final SplittableRandom random = new SplittableRandom(13);
+    private final int[] organic = new int[1200];
+    private final Tally ours = new Tally();
+    private final Tally rude = new Tally();
+    private boolean cutOff;
+
+    @ParameterizedTest
+    @CsvSource({"UNMARKED,4", "UNMARKED,11", "ALWAYS_FIRST,4", "MARKED_WITH_OLD_TICKET,4"})
+    void throughAStallTheInnerTiersStayUnderTheBoundAndOurClientsDoBest(Manner manner, int gateways) {
+        var bench = new EdgeBench(gateways);
+        arrive(bench, gateways, manner, true);
+        bench.runUntil(10 * SECOND);
+        bench.down = true;
+        bench.runUntil(14 * SECOND);
+        bench.down = false;
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        assertThat(ours.share()).isGreaterThanOrEqualTo(0.99).isGreaterThanOrEqualTo(rude.share());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4", "10"})
+    void retriesOfRequestsThatNoGatewaySawStayUnderTheBoundToo(int seconds) {
+        var bench = new EdgeBench(4);
+        arrive(bench, 4, Manner.UNMARKED, false);
+        bench.runUntil(10 * SECOND);
+        cutOff = true;
+        bench.runUntil((10 + seconds) * SECOND);
+        cutOff = false;
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+    }
+
+    private void arrive(EdgeBench bench, int gateways, Manner manner, boolean mixed) {
+        bench.after(Duration.ofNanos((long) (random.nextExponential() * SECOND / (PER_GATEWAY * gateways))), () -> {
+            organic[(int) (bench.nanos() * 10 / SECOND)]++;
+            long givesUpAt = bench.nanos() + PATIENCE;
+            boolean hit = bench.down || cutOff;
+            if (mixed && random.nextBoolean()) {
+                ours.hit += hit ? 1 : 0;
+                sendOurs(bench, random.nextInt(gateways), random.nextLong(), 1, givesUpAt, null, hit);
+            } else {
+                rude.hit += hit ? 1 : 0;
+                sendRude(bench, gateways, manner, random.nextLong(), 1, null, hit);
+            }
+            arrive(bench, gateways, manner, mixed);
+        });
+    }
+
+    private void sendOurs(
+            EdgeBench bench, int gateway, long key, int number, long givesUpAt, @Nullable String ticket, boolean hit) {
+        bench.checkOut(gateway, key, number, givesUpAt - bench.nanos(), ticket, verdict -> {
+            if (verdict.reply() instanceof Reply.Answer) {
+                ours.finished += hit ? 1 : 0;
+            } else if (verdict.ticket() != null) {
+                bench.after(
+                        Duration.ofNanos(verdict.retryAfterNanos()),
+                        () -> sendOurs(bench, gateway, key, number + 1, givesUpAt, verdict.ticket(), hit));
+            }
+        });
+    }
+
+    private void sendRude(
+            EdgeBench bench, int gateways, Manner manner, long key, int tries, @Nullable String ticket, boolean hit) {
+        if (tries > 30) {
+            return;
+        }
+        if (cutOff) {
+            bench.after(Duration.ofSeconds(1), () -> sendRude(bench, gateways, manner, key, tries + 1, null, hit));
+            return;
+        }
+        int number = switch (manner) {
+            case UNMARKED -> 0;
+            case ALWAYS_FIRST -> 1;
+            case MARKED_WITH_OLD_TICKET -> tries;
+        };
+        bench.checkOut(
+                random.nextInt(gateways),
+                key,
+                number,
+                0,
+                manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null,
+                verdict -> {
+                    if (verdict.reply() instanceof Reply.Answer) {
+                        rude.finished += hit ? 1 : 0;
+                    } else {
+                        String kept = ticket == null ? verdict.ticket() : ticket;
+                        bench.after(
+                                Duration.ofSeconds(1),
+                                () -> sendRude(bench, gateways, manner, key, tries + 1, kept, hit));
+                    }
+                });
+    }
+
+    private double worstRatio(EdgeBench bench) {
+        return IntStream.range(0, 490)
+                .mapToDouble(
+                        i -> (double) Arrays.stream(bench.forwarded, i, i + 10).sum()
+                                / Arrays.stream(organic, i, i + 10).sum())
+                .max()
+                .orElseThrow();
+    }
+
+    private static final class Tally {
+        int hit;
+        int finished;
+
+        double share() {
+            return (double) finished / hit;
+        }
+    }
+}

@@ -36,10 +36,10 @@ final class Reception {
         }
         // The same read may well be asked twice, so there a caller's word that it is new is taken.
         boolean newRead = attempt.number() == 1 && !attempt.keyed();
-        if (attempt.number() > 1 || false) {
+        if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
             return Visit.WALK_IN;
         }
-        return attempt.number() == 0 && held() ? Visit.WALK_IN : Visit.FIRST;
+        return attempt.number() == 0 && surgeHold.isSurge() ? Visit.WALK_IN : Visit.FIRST;
     }
 
     Verdict seeOff(Attempt attempt, Visit visit, Path path, Reply reply) {
@@ -49,14 +49,8 @@ final class Reception {
             }
             return new Verdict(reply, 0, null);
         }
-        if (reply instanceof Reply.Refused(Cause c) && c == Cause.STALLED) {
-            if (until < clock.nanos()) {
-                hold = new dev.tallowpay.overload.Trickle(calm.perSecond(clock.nanos()), 30, clock.nanos());
-            }
-            until = clock.nanos() + 30_000_000_000L;
-        }
         // One slot for each intention at a time, over all gateways: a caller who comes back early cannot fill the book.
-        boolean holdsSlot = visit == Visit.WALK_IN && attempt.number() == 0;
+        boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
         if (attempt.keyed() || attempt.number() == 0) {
             unanswered.add(attempt.intention());
         }
@@ -92,14 +86,5 @@ final class Reception {
                     reply, SHORTEST_HINT_NANOS + ThreadLocalRandom.current().nextLong(spread), null);
         }
         return new Verdict(reply, wait.getAsLong(), tickets.issue(attempt.intention(), wait.getAsLong()));
-    }
-
-    long until;
-    dev.tallowpay.overload.Trickle hold;
-    dev.tallowpay.overload.RateMeter calm = new dev.tallowpay.overload.RateMeter(0);
-
-    boolean held() {
-        calm.record(clock.nanos());
-        return surgeHold.isSurge() || (clock.nanos() < until && !hold.tryTake(clock.nanos()));
     }
 }

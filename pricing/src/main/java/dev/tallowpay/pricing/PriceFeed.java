@@ -16,7 +16,8 @@ final class PriceFeed {
     /** A copy that nobody has asked since the last poll is only kept young enough to ride out an outage. */
     private static final Duration IDLE_AGE = Duration.ofSeconds(5);
 
-    private static final Duration SLOW_POLL = Duration.ofMillis(200);
+    /** A shard that has left a read unanswered for this long is not worth waiting for. */
+    static final Duration SILENCE = Duration.ofMillis(200);
 
     private final Clock clock;
     private final Background store;
@@ -40,7 +41,7 @@ final class PriceFeed {
 
     /** Whether the shard is not answering, so that a caller would wait for it in vain. */
     boolean struggling() {
-        return failed || (polling && clock.nanos() - sentAt > SLOW_POLL.toNanos());
+        return failed || (polling && clock.nanos() - sentAt > SILENCE.toNanos());
     }
 
     void pollIfDue() {

@@ -46,6 +46,7 @@ final class ReadThrough {
     private final Counter reads;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private boolean busy;
+    private long busySince;
 
     ReadThrough(Loop loop, Background store, int shard, String owner, PriceCopy copy, int prefetchRows, Counter reads) {
         this.loop = loop;
@@ -62,10 +63,14 @@ final class ReadThrough {
             done.accept(new Lookup.Failed(Cause.OVERLOADED));
             return;
         }
+        // Waiters hold their callers' concurrency, so a crowd of them would spread this shard's stall to others.
+        if (busy && loop.nanos() - busySince > PriceFeed.SILENCE.toNanos()) {
+            done.accept(new Lookup.Failed(Cause.STALLED));
+            return;
+        }
         waiting.add(new Waiter(products, done));
         if (!busy) {
-            busy = true;
-            loop.atEndOfTurn(this::query);
+            next();
         }
     }
 
@@ -104,6 +109,7 @@ final class ReadThrough {
     private void next() {
         busy = !waiting.isEmpty();
         if (busy) {
+            busySince = loop.nanos();
             loop.atEndOfTurn(this::query);
         }
     }

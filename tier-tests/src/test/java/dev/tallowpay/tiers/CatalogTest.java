@@ -2,6 +2,7 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
@@ -95,6 +96,15 @@ class CatalogTest extends Shop {
         settle();
 
         assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT);
+    }
+
+    @Test
+    void nobodyQueuesBehindAReadThatIsNotBeingAnswered() {
+        world.shardOf(merchant).freeze();
+        world.send(0, Calls.quote(merchant, "tea", 1), World.BUDGET, _ -> {});
+        world.time.pass(Duration.ofMillis(250));
+
+        assertThat(world.attempt(0, buyTea("k", 1, 100))).isEqualTo(new Reply.Refused(Cause.STALLED));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.state.bench;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * The CPU that one leader's state machine spends on a write, with settlement, flushes, compaction and
- * garbage collection, as the store fills. Making the requests is not counted. See bench/state.
+ * garbage collection, as the store fills. Making the requests and compiling are not counted. See bench/state.
  */
 public final class StateBenchmark {
     /** A round is a tenth of a second at peak: entries of eight writes, then settlement and upkeep. */
@@ -29,7 +28,7 @@ public final class StateBenchmark {
     private static final int ENTRY = 8;
     private static final int REPORTS = 10;
 
-    /** These hold most of the JIT compiler's work. */
+    /** In these the code is still being compiled. */
     private static final int COLD_REPORTS = 2;
 
     private final Traffic traffic = new Traffic();
@@ -60,34 +59,26 @@ public final class StateBenchmark {
     }
 
     private void fill(boolean carts, long roundsPerReport) throws IOException {
-        System.out.println("    writes  CPU-us/write = calls + background  longest call ms  bytes/write  RSS MiB");
-        double warmCalls = 0;
-        double warmBackground = 0;
+        System.out.println(
+                "writes, CPU-us each = calls + flushes + compaction + GC, longest call, disk each, resident");
+        long writes = roundsPerReport * ROUND;
+        List<Usage> usage = new ArrayList<>(List.of(Usage.nanos(inCallsNanos)));
         for (int report = 1; report <= REPORTS; report++) {
-            inCallsNanos = 0;
             longestCallNanos = 0;
-            long backgroundBefore = backgroundNanos();
             for (long round = 0; round < roundsPerReport; round++) {
                 round(carts);
             }
-            double writes = (double) roundsPerReport * ROUND;
-            double calls = inCallsNanos / writes / 1e3;
-            double background = (backgroundNanos() - backgroundBefore) / writes / 1e3;
+            usage.add(Usage.nanos(inCallsNanos));
             System.out.printf(
-                    "%10.0f  %12.2f  %6.2f  %11.2f  %15.1f  %11.0f  %7d%n",
+                    "%10d  %s  %5.1f ms  %4d B  %4d MiB%n",
                     writes * report,
-                    calls + background,
-                    calls,
-                    background,
+                    usage.getLast().microsPerWriteSince(usage.get(report - 1), writes),
                     longestCallNanos / 1e6,
                     bytesOnDisk() / (writes * report),
-                    residentMib());
-            if (report > COLD_REPORTS) {
-                warmCalls += calls / (REPORTS - COLD_REPORTS);
-                warmBackground += background / (REPORTS - COLD_REPORTS);
-            }
+                    Usage.residentMib());
         }
-        System.out.printf("warm mean: %.1f us = %.1f + %.1f%n", warmCalls + warmBackground, warmCalls, warmBackground);
+        System.out.println("warm mean   "
+                + usage.getLast().microsPerWriteSince(usage.get(COLD_REPORTS), writes * (REPORTS - COLD_REPORTS)));
     }
 
     private void round(boolean carts) throws IOException {
@@ -153,20 +144,8 @@ public final class StateBenchmark {
         }
     }
 
-    private static long residentMib() throws IOException {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return lines.filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024)
-                    .sum();
-        }
-    }
-
     private static long threadNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    }
-
-    private static long backgroundNanos() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - threadNanos();
     }
 
     private static StateMachine open(Path folder) throws IOException {

@@ -1,0 +1,31 @@
+package dev.tallowpay.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class HeadCacheTest {
+    /** The ring comes round many times, and values grow, shrink and sometimes outgrow any cell. */
+    @Property(tries = 10, seed = "4")
+    void givesTheLatestValueOrNothing(@ForAll long seed) {
+        Random random = new Random(seed);
+        HeadCache cache = new HeadCache(512 * 1024);
+        byte[][] latest = new byte[3000][];
+        int hits = 0;
+        for (int step = 0; step < 200_000; step++) {
+            int number = random.nextInt(latest.length);
+            byte[] key = StorageKeys.owner("o" + number);
+            byte[] cached = cache.get(key);
+            if (cached != null) {
+                assertThat(cached).isEqualTo(latest[number]);
+                hits++;
+            }
+            latest[number] = new byte[random.nextInt(random.nextInt(500) == 0 ? 40_000 : 400)];
+            random.nextBytes(latest[number]);
+            cache.put(key, latest[number]);
+        }
+        assertThat(hits).as("some, but the keys do not all fit").isBetween(20_000, 150_000);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.add;
+import static dev.tallowpay.store.state.Build.applying;
+import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.once;
+import static dev.tallowpay.store.state.Build.send;
+import static dev.tallowpay.store.state.Build.total;
+import static dev.tallowpay.store.state.Build.transaction;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.state.records.ShardRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+class RecoveryTest {
+    @TempDir
+    Path root;
+
+    /** Copying the folder of an idle, open database leaves what a crash would. */
+    @Test
+    void aCrashLeavesWholeEntriesUpToTheDurableIndex() throws IOException {
+        try (Replica replica = open("live")) {
+            credit(replica, 3000);
+            replica.state().checkpoint(root.resolve("only-to-flush"));
+            credit(replica, 3000);
+            assertThat(replica.state().maintain()).isTrue();
+            assertThat(replica.state().durableIndex())
+                    .as("memtables do not count")
+                    .isEqualTo(3000);
+            Scratch.copy(root.resolve("live"), root.resolve("crashed"));
+        }
+        try (Replica crashed = open("crashed")) {
+            assertThat(crashed.state().appliedIndex()).isEqualTo(3000);
+            assertThat(crashed.state().appliedTerm()).isEqualTo(1);
+            assertThat(crashed.balance("all")).isEqualTo(3000);
+            assertThat(crashed.decide(lookUpKey("o3000", "k")).getState()).isEqualTo(Decision.State.APPLIED);
+            assertThat(crashed.decide(lookUpKey("o3001", "k")).getState()).isEqualTo(Decision.State.OPEN);
+        }
+    }
+
+    @Test
+    void aRestoreThatCrashedAfterItsFirstRenameIsFinishedOnOpening() throws IOException {
+        try (Replica leader = open("leader");
+                Replica behind = open("behind")) {
+            credit(leader, 7);
+            credit(behind, 2);
+            leader.state().checkpoint(root.resolve("checkpoint"));
+        }
+        new StateFolder(root.resolve("behind")).replaceWith(root.resolve("checkpoint"));
+        Files.delete(root.resolve("behind/db/CURRENT"));
+        try (Replica behind = open("behind")) {
+            assertThat(behind.balance("all")).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void aBadCheckpointIsRefusedAndTheStateKept() throws IOException {
+        try (Replica replica = open("live");
+                Replica other = new Replica(root.resolve("other"), 1, 2)) {
+            credit(replica, 2);
+            other.applyEntry(List.of());
+            other.state().checkpoint(root.resolve("foreign"));
+
+            assertThatThrownBy(() -> replica.state().restore(root.resolve("foreign")))
+                    .hasMessageContaining("shard 1 of 2");
+            assertThatThrownBy(() -> replica.state().restore(Files.createDirectory(root.resolve("empty"))))
+                    .hasMessageContaining("not a checkpoint");
+            assertThat(replica.balance("all")).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void dataOfAnotherTopologyOrFormatIsNotOpened() throws IOException, RocksDBException {
+        try (Replica replica = open("live")) {
+            credit(replica, 1);
+        }
+        assertThatThrownBy(() -> new Replica(root.resolve("live"), 0, 2)).hasMessageContaining("shard 0 of 1");
+
+        try (Database database = Database.open(root.resolve("live/db"))) {
+            database.heads()
+                    .put(
+                            StorageKeys.SHARD,
+                            ShardRecord.newBuilder().setFormat(2).build().toByteArray());
+            database.writePending();
+            database.flush(true);
+        }
+        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 2");
+    }
+
+    @Test
+    void aFlippedBitOnDiskIsAnErrorAndNeverAnAnswer() throws IOException {
+        try (Replica replica = open("live")) {
+            credit(replica, 3000);
+        }
+        try (Stream<Path> files = Files.list(root.resolve("live/db"))) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                byte[] bytes = Files.readAllBytes(table);
+                bytes[bytes.length / 3] ^= 1;
+                Files.write(table, bytes);
+            }
+        }
+        try (Replica replica = open("live")) {
+            assertThatThrownBy(() -> IntStream.rangeClosed(1, 3000)
+                            .forEach(i -> assertThat(replica.decide(lookUpKey("o" + i, "k"))
+                                            .getState())
+                                    .isEqualTo(Decision.State.APPLIED)))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining("checksum");
+        }
+    }
+
+    private Replica open(String name) throws IOException {
+        return new Replica(root.resolve(name), 0, 1);
+    }
+
+    private static void credit(Replica replica, int entries) {
+        for (int i = 0; i < entries; i++) {
+            String owner = "o" + (replica.state().appliedIndex() + 1);
+            replica.decide(transaction(owner, once("k"), applying().addSends(send("all", add(total(0, 0), 1)))));
+        }
+    }
+}

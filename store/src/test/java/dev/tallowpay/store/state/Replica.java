@@ -1,0 +1,84 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.count;
+import static dev.tallowpay.store.state.Build.query;
+import static dev.tallowpay.store.state.Build.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A state machine under test, spoken to in messages, with a log time that the test moves. */
+final class Replica implements AutoCloseable {
+    private final Path folder;
+    private final int shard;
+    private final int shards;
+    private StateMachine state;
+    private long nowMillis;
+
+    Replica(Path folder, int shard, int shards) throws IOException {
+        this.folder = folder;
+        this.shard = shard;
+        this.shards = shards;
+        this.state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+        this.nowMillis = state.appliedTimeMillis();
+    }
+
+    StateMachine state() {
+        return state;
+    }
+
+    void pass(long millis) {
+        nowMillis += millis;
+    }
+
+    List<StoreResponse> applyEntry(List<StoreRequest> commands) {
+        List<byte[]> entry = commands.stream().map(StoreRequest::toByteArray).toList();
+        return state.apply(state.appliedIndex() + 1, 1, nowMillis, entry, true).stream()
+                .map(Replica::response)
+                .toList();
+    }
+
+    /** Through the log or as a read, as a leader would. */
+    StoreResponse ask(StoreRequest request) {
+        byte[] bytes = request.toByteArray();
+        return StateMachine.isWrite(bytes)
+                ? applyEntry(List.of(request)).getFirst()
+                : response(state.read(bytes, nowMillis));
+    }
+
+    Decision decide(StoreRequest request) {
+        StoreResponse response = ask(request);
+        assertThat(response.hasDecision()).as("%s", response).isTrue();
+        return response.getDecision();
+    }
+
+    Found find(String owner, Read read) {
+        return ask(query(owner, read)).getFindings().getFound(0);
+    }
+
+    long balance(String owner) {
+        return find(owner, count(total(0, 0))).getNumber();
+    }
+
+    void reopen() throws IOException {
+        state.close();
+        state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+
+    static StoreResponse response(byte[] answer) {
+        return Records.parse(StoreResponse.parser(), answer);
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.acknowledge;
+import static dev.tallowpay.store.state.Build.add;
+import static dev.tallowpay.store.state.Build.append;
+import static dev.tallowpay.store.state.Build.applying;
+import static dev.tallowpay.store.state.Build.deliver;
+import static dev.tallowpay.store.state.Build.once;
+import static dev.tallowpay.store.state.Build.ownersOn;
+import static dev.tallowpay.store.state.Build.page;
+import static dev.tallowpay.store.state.Build.pull;
+import static dev.tallowpay.store.state.Build.receiptFor;
+import static dev.tallowpay.store.state.Build.send;
+import static dev.tallowpay.store.state.Build.text;
+import static dev.tallowpay.store.state.Build.total;
+import static dev.tallowpay.store.state.Build.transaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Pull;
+import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SettlementTest {
+    private static final String PAYER = ownersOn(0, 3, "payer", 1).getFirst();
+    private static final List<String> PAYEES = IntStream.range(0, 3)
+            .mapToObj(shard -> ownersOn(shard, 3, "payee", 1).getFirst())
+            .toList();
+
+    /** Parcels and receipts are kept for ever, and used any number of times, in any order. */
+    @Property(tries = 15, seed = "2", shrinking = ShrinkingMode.OFF)
+    void everySendIsMadeOnceAndInOrderWhateverRelaysDo(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        try (Scratch scratch = Scratch.create();
+                Replica source = new Replica(scratch.resolve("0"), 0, 3);
+                Replica first = new Replica(scratch.resolve("1"), 1, 3);
+                Replica second = new Replica(scratch.resolve("2"), 2, 3)) {
+            List<Replica> shards = List.of(source, first, second);
+            List<List<ByteString>> sent = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            List<Parcel> parcels = new ArrayList<>();
+            List<Receipt> receipts = new ArrayList<>();
+            for (int step = 0; step < 500; step++) {
+                source.pass(random.nextInt(20));
+                int action = random.nextInt(100);
+                if (action < 60) {
+                    int destination = random.nextInt(3);
+                    ByteString entry = text(step + "x".repeat(random.nextInt(9000)));
+                    source.decide(transaction(
+                            PAYER, applying().addSends(send(PAYEES.get(destination), append(0, entry)))));
+                    sent.get(destination).add(entry);
+                } else if (action < 72) {
+                    parcels.addAll(
+                            source.ask(pull(random.nextInt(100))).getPulled().getParcelsList());
+                } else if (action < 88 && !parcels.isEmpty()) {
+                    receipts.addAll(carry(likelyRecent(parcels, random), shards));
+                } else if (action < 99 && !receipts.isEmpty()) {
+                    source.ask(acknowledge(List.of(likelyRecent(receipts, random))));
+                } else if (action == 99) {
+                    shards.get(random.nextInt(3)).reopen();
+                }
+            }
+            source.pass(100);
+            for (Pulled pulled = source.ask(pull(0)).getPulled();
+                    pulled.getBacklogsCount() > 0;
+                    pulled = source.ask(pull(0)).getPulled()) {
+                pulled.getParcelsList().forEach(parcel -> source.ask(acknowledge(carry(parcel, shards))));
+            }
+            for (int shard = 0; shard < 3; shard++) {
+                assertThat(wholeFeed(shards.get(shard), PAYEES.get(shard))).isEqualTo(sent.get(shard));
+            }
+        }
+    }
+
+    @Test
+    void aLeaseHidesAStreamUntilItEndsOrIsAcknowledged(@TempDir Path folder) throws IOException {
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.decide(payment("a", 1));
+            assertThat(source.ask(pull(100)).getPulled().getParcelsList()).hasSize(1);
+
+            source.pass(99);
+            source.decide(payment("b", 1));
+            Pulled hidden = source.ask(pull(100)).getPulled();
+            assertThat(hidden.getParcelsList()).isEmpty();
+            assertThat(hidden.getBacklogsList())
+                    .containsExactly(Backlog.newBuilder()
+                            .setDestination(1)
+                            .setSends(2)
+                            .setOldestAgeMillis(99)
+                            .build());
+
+            source.pass(1);
+            Parcel again = source.ask(pull(100)).getPulled().getParcels(0);
+            assertThat(again.getSendsCount()).isEqualTo(2);
+
+            source.decide(payment("c", 1));
+            source.ask(acknowledge(List.of(receiptFor(again))));
+            assertThat(source.ask(pull(100)).getPulled().getParcels(0).getFirstSequence())
+                    .isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aRelayIsOutrankedOnlyWhileOneAheadOfItKeepsPulling(@TempDir Path folder) throws IOException {
+        StoreRequest standIn =
+                StoreRequest.newBuilder().setPull(Pull.newBuilder().setRank(1)).build();
+        try (Replica source = new Replica(folder, 0, 3)) {
+            assertThat(source.ask(standIn).getPulled().getOutranked()).isFalse();
+            assertThat(source.ask(pull(0)).getPulled().getOutranked()).isFalse();
+            assertThat(source.ask(standIn).getPulled().getOutranked()).isTrue();
+            source.pass(1001);
+            assertThat(source.ask(standIn).getPulled().getOutranked()).isFalse();
+        }
+    }
+
+    @Test
+    void aFullStreamRefusesOnlyItsOwnSendersAndLeavesTheirKeysOpen(@TempDir Path folder) throws IOException {
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.decide(payment("early", 1));
+            StoreRequest thousand =
+                    transaction(PAYER, applying().addAllSends(Collections.nCopies(1000, send(PAYEES.get(1)))));
+            for (long sends = 0; sends < StoreLimits.BACKLOG_SENDS; sends += 1000) {
+                source.decide(thousand);
+            }
+
+            assertThat(source.decide(payment("late", 1)).getState()).isEqualTo(Decision.State.BACKLOGGED);
+            assertThat(source.balance(PAYER)).isEqualTo(-1);
+            assertThat(source.decide(payment("early", 1)).getReplayed()).isTrue();
+            assertThat(source.decide(payment("local", 0)).getState()).isEqualTo(Decision.State.APPLIED);
+            assertThat(source.decide(payment("elsewhere", 2)).getState()).isEqualTo(Decision.State.APPLIED);
+
+            source.ask(acknowledge(source.ask(pull(0)).getPulled().getParcelsList().stream()
+                    .map(Build::receiptFor)
+                    .toList()));
+            Decision retried = source.decide(payment("late", 1));
+            assertThat(retried.getState()).isEqualTo(Decision.State.APPLIED);
+            assertThat(retried.getReplayed()).isFalse();
+        }
+    }
+
+    private static StoreRequest payment(String key, int destination) {
+        return transaction(
+                PAYER,
+                once(key),
+                applying(add(total(0, 0), -1)).addSends(send(PAYEES.get(destination), add(total(0, 0), 1))));
+    }
+
+    private static List<Receipt> carry(Parcel parcel, List<Replica> shards) {
+        return shards.get(parcel.getDestination())
+                .ask(deliver(parcel))
+                .getReceipts()
+                .getReceiptsList();
+    }
+
+    private static <T> T likelyRecent(List<T> items, Random random) {
+        int reach = random.nextBoolean() ? items.size() : Math.min(2, items.size());
+        return items.get(items.size() - 1 - random.nextInt(reach));
+    }
+
+    private static List<ByteString> wholeFeed(Replica replica, String owner) {
+        List<ByteString> entries = new ArrayList<>();
+        Found found;
+        do {
+            found = replica.find(owner, page(0, entries.size(), 1000));
+            entries.addAll(found.getEntriesList());
+        } while (found.getMore());
+        return entries;
+    }
+}

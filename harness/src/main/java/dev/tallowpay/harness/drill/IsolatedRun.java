@@ -26,14 +26,21 @@ public final class IsolatedRun {
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), IsolatedRun.class.getName()));
         command.add(Json.MAPPER.writeValueAsString(options));
         Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(child), "stop-isolated-run"));
         try (BufferedReader output = child.inputReader()) {
             output.lines().forEach(notes);
             if (child.waitFor() != 0) {
                 throw new IOException("the run in the private network ended with code " + child.exitValue());
             }
         } finally {
-            child.destroy();
+            stop(child);
         }
+    }
+
+    /** Waits while the child kills its nodes. */
+    private static void stop(Process child) {
+        child.toHandle().destroy();
+        child.onExit().join();
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {

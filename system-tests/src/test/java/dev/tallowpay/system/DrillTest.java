@@ -34,38 +34,35 @@ class DrillTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        """
+    @ValueSource(strings = {"""
         - {kind: freeze, target: {tier: ledger}, at: 3s, for: 4s}
         - {kind: clock_step, step: -10m, target: {tier: [pricing, store]}, at: 2s, for: 8s}
         - {kind: cpu_starvation, target: {tier: pricing}, at: 8s, for: 2s}
         - {kind: crash, target: {tier: ledger}, at: 11s, for: 1s}
-        """,
-        """
+        """, """
         - {kind: slow_sync, target: {tier: store}, at: 2s, for: 1s}
         - {kind: stalled_sync, target: {role: leader}, at: 4s, for: 2s}
         - {kind: full_disk, target: {role: follower, count: 1}, at: 8s, for: 1s}
         - {kind: power_loss, target: {tier: store}, at: 13s, for: 1s}
-        """,
-        """
+        """, """
         - {kind: empty_disk, target: {role: leader}, at: 2s, for: 1s}
         - {kind: old_disk, target: {role: leader}, at: 18s, for: 1s}
         - {kind: rolling_restart, target: {tier: [pricing, ledger]}, at: 22s, for: 2s}
-        """,
-        """
+        """, """
         - {kind: delay, delay: 50ms, target: {tier: ledger}, direction: outbound, at: 2s, for: 2s}
         - {kind: reset, target: {tier: pricing}, at: 5s, for: 1s}
         - {kind: hold, target: {tier: ledger}, peer: {tier: store}, at: 7s, for: 3s}
         - {kind: drop, target: {role: leader}, at: 12s, for: 4s}
-        """
-    })
+        """})
     void allFivePromisesHold(String faults) throws IOException {
         Shell.Result drill = Shell.tallowpay("drill", scenario(faults), "--out", out());
         skipIfUnsupported(drill);
 
         assertThat(drill.ok()).contains("Verdict: pass");
         JsonNode report = report();
-        assertThat(report.path("promises")).hasSize(5).allMatch(status -> status.asText().equals("held"));
+        assertThat(report.path("promises"))
+                .hasSize(5)
+                .allMatch(status -> status.asText().equals("held"));
         assertThat(report.path("faults")).isNotEmpty();
         assertThat(out().resolve("report.html")).isNotEmptyFile();
         assertThat(nodesLeft()).isEmpty();
@@ -87,7 +84,8 @@ class DrillTest {
 
     @Test
     void aMistakeIsReportedBeforeAnythingStarts() throws IOException {
-        Shell.Result drill = Shell.tallowpay("drill", scenario("- {kind: freeze, target: {tier: legder}, at: 2s, for: 1s}"), "--out", out());
+        Shell.Result drill = Shell.tallowpay(
+                "drill", scenario("- {kind: freeze, target: {tier: legder}, at: 2s, for: 1s}"), "--out", out());
 
         assertThat(drill.exitCode()).isEqualTo(2);
         assertThat(drill.err()).contains("scenario.yaml:10:", "legder");
@@ -98,11 +96,18 @@ class DrillTest {
     @ValueSource(strings = {"freeze", "drop"})
     void anInterruptedDrillLeavesNoNodeBehind(String kind) throws IOException, InterruptedException {
         Path scenario = scenario("- {id: long, kind: %s, target: {tier: ledger}, at: 2s, for: 60s}".formatted(kind));
-        Process drill = new ProcessBuilder(Shell.ROOT.resolve("tallowpay").toString(), "drill", scenario.toString(), "--out", out().toString())
+        Process drill = new ProcessBuilder(
+                        Shell.ROOT.resolve("tallowpay").toString(),
+                        "drill",
+                        scenario.toString(),
+                        "--out",
+                        out().toString())
                 .redirectErrorStream(true)
                 .start();
         try (BufferedReader output = drill.inputReader()) {
-            List<String> before = output.lines().takeWhile(line -> !line.contains("long: " + kind)).toList();
+            List<String> before = output.lines()
+                    .takeWhile(line -> !line.contains("long: " + kind))
+                    .toList();
             skipIfUnsupported(new Shell.Result(0, "", String.join("\n", before)));
             assertThat(nodesLeft()).as(String.join("\n", before)).isNotEmpty();
 
@@ -116,7 +121,8 @@ class DrillTest {
     }
 
     private static void skipIfUnsupported(Shell.Result drill) {
-        assumeFalse(System.getenv("TALLOWPAY_REQUIRE_TOOLS") == null && drill.err().contains("faults need"), drill.err());
+        assumeFalse(
+                System.getenv("TALLOWPAY_REQUIRE_TOOLS") == null && drill.err().contains("faults need"), drill.err());
     }
 
     private List<String> nodesLeft() {

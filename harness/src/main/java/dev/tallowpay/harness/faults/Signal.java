@@ -2,7 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import java.util.Collection;
 
-/** Signals, sent without forking {@code kill}, so that a whole tier stops within a millisecond. */
+/** Signals, sent without forking {@code kill}, so that a whole tier stops within a few milliseconds. */
 enum Signal {
     KILL(9),
     TERM(15),

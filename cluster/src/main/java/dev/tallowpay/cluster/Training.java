@@ -33,6 +33,8 @@ public final class Training {
         try {
             run(Cluster.init(dir, Topology.load("tiny")), draft);
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ClusterException("the training run failed, having logged:\n" + Files.readString(dir.resolve("logs/gateway-0.log")), e);
         } finally {
             try (Stream<Path> files = Files.walk(dir)) {
                 files.sorted(Comparator.reverseOrder())
@@ -75,8 +77,7 @@ public final class Training {
         // The JVM writes the cache as it exits.
         jvm.destroy();
         if (!jvm.waitFor(LIMIT) || !Files.exists(cache)) {
-            throw new ClusterException(
-                    "the training run made no cache:\n" + Files.readString(folder.log(slots.getFirst())));
+            throw new IOException("the JVM made no cache");
         }
     }
 

@@ -65,7 +65,7 @@ class ArchitectureTest {
                 .resideInAPackage("dev.tallowpay.overload")
                 .should()
                 .onlyDependOnClassesThat()
-                .resideInAnyPackage("dev.tallowpay.overload", "java..", "org.jspecify..")
+                .resideInAnyPackage("dev.tallowpay.overload", "java..", "javax.crypto..", "org.jspecify..")
                 .check(PRODUCT);
     }
 

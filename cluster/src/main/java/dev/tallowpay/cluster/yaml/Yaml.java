@@ -67,6 +67,9 @@ public final class Yaml {
             String context = e.getContext() == null || e.getContext().isEmpty() ? "" : e.getContext() + ", ";
             throw error(
                     source, e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1), context + e.getProblem());
+        } catch (NumberFormatException e) {
+            // The library lets this through, with no position, from a malformed numeric escape.
+            throw new InputException(source + ": a quoted string has a malformed escape: " + e.getMessage());
         } catch (YamlEngineException e) {
             throw new InputException(source + ": " + e.getMessage());
         }

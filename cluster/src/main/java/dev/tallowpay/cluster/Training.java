@@ -34,7 +34,9 @@ public final class Training {
             run(Cluster.init(dir, Topology.load("tiny")), draft);
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            throw new ClusterException("the training run failed, having logged:\n" + Files.readString(dir.resolve("logs/gateway-0.log")), e);
+            throw new ClusterException(
+                    "the training run failed, having logged:\n" + Files.readString(dir.resolve("logs/gateway-0.log")),
+                    e);
         } finally {
             try (Stream<Path> files = Files.walk(dir)) {
                 files.sorted(Comparator.reverseOrder())

@@ -52,9 +52,8 @@ final class Election {
         return member.clock().millis() < loyalUntil;
     }
 
-    boolean candidate() {
-        return log.ballot().votedFor() == self && !heardLeaderLately();
-    }
+    /** Whether this replica stands in the current term. A log that has reached the term shows that it is decided. */
+boolean candidate() { return log.ballot().votedFor() == self && log.last().term() < log.term(); }
 
     void heardLeader(int leader) {
         loyalUntil = member.clock().millis() + LOYALTY_MILLIS;
@@ -121,10 +120,7 @@ final class Election {
             return false;
         }
         if (!vote.getPreVote()) {
-            // A log that has reached this term shows that the term was won already: this vote is a latecomer.
-            boolean won = log.ballot().votedFor() == self && log.last().term() < log.term();
-            preVoting &= !won;
-            return won;
+            preVoting &= !candidate(); return candidate();
         }
         if (preVoting) {
             enter(log.term() + 1);

@@ -142,13 +142,8 @@ public final class SnapshotFetcher implements AutoCloseable {
         return chunk.getTransfer() == request.getTransfer()
                 && chunk.getFile() == request.getFile()
                 && chunk.getOffset() == request.getOffset()
-                && chunk.getCrc32C() == SnapshotSource.checksum(chunk.getData());
+                && chunk.getCrc32C() == Transfers.checksum(chunk.getData());
     }
 
-    @Override
-    public void close() {
-        if (thread != null) {
-            thread.interrupt();
-        }
-    }
+    @Override public void close() { Transfers.end(thread); }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,23 +119,15 @@ public final class SnapshotSource implements AutoCloseable {
                     .setIndex(neededAfter)
                     .setName(path.getFileName().toString())
                     .setData(data)
-                    .setCrc32C(checksum(data))
+                    .setCrc32C(Transfers.checksum(data))
                     .setEndsFile(left <= CHUNK_BYTES)
                     .setEndsSnapshot(left <= CHUNK_BYTES && request.getFile() == files.size() - 1)
                     .build();
         }
     }
 
-    static int checksum(ByteString data) {
-        CRC32C crc = new CRC32C();
-        crc.update(data.toByteArray());
-        return (int) crc.getValue();
-    }
+    
 
-    @Override
-    public void close() {
-        if (thread != null) {
-            thread.interrupt();
-        }
-    }
+    /** Ends any transfer, and waits until its checkpoint is deleted. */
+@Override public void close() { Transfers.end(thread); }
 }

@@ -237,8 +237,7 @@ public final class Replica implements Role {
             closed = true;
             reads.abandonRounds();
             intake.resign();
-            snapshots.close();
-            applier.close(() -> {
+            applier.close(() -> { snapshots.close();
                 closeLog();
                 loop.execute(stop.stopped());
             });

@@ -1,0 +1,31 @@
+package dev.tallowpay.raft.snapshot;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What the two ends of a transfer share. */
+final class Transfers {
+    private static final Duration END_TIMEOUT = Duration.ofSeconds(1);
+
+    private Transfers() {}
+
+    static int checksum(ByteString data) {
+        CRC32C crc = new CRC32C();
+        crc.update(data.toByteArray());
+        return (int) crc.getValue();
+    }
+
+    /** Interrupts a transfer's thread and waits for it, though not for one that is stuck on the disk. */
+    static void end(@Nullable Thread thread) {
+        if (thread != null) {
+            thread.interrupt();
+            try {
+                thread.join(END_TIMEOUT);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tallowpay.raft.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.raft.wire.Chunk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SnapshotTransferTest {
+    private static final long INDEX = 42;
+    private static final Map<String, Integer> FILE_BYTES = Map.of(
+            "empty", 0, "exact", 2 * SnapshotSource.CHUNK_BYTES, "odd", SnapshotSource.CHUNK_BYTES + 1, "small", 10);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void filesArriveWhole() throws Exception {
+        transfer((_, chunk) -> List.of(chunk));
+    }
+
+    @Test
+    void lostRepeatedAndDamagedChunksOnlyCostTime() throws Exception {
+        transfer((number, chunk) -> switch (number) {
+            case 0 -> List.of();
+            case 2 -> List.of(chunk, chunk);
+            case 4 -> List.of(chunk.toBuilder().setData(ByteString.copyFromUtf8("damaged")).build());
+            default -> List.of(chunk);
+        });
+    }
+
+    private void transfer(BiFunction<Integer, Chunk, List<Chunk>> link) throws Exception {
+        AtomicInteger sent = new AtomicInteger();
+        AtomicInteger checkpoints = new AtomicInteger();
+        CompletableFuture<SnapshotFetcher> receiver = new CompletableFuture<>();
+        CompletableFuture<Long> installed = new CompletableFuture<>();
+        Path state = folder.resolve("state");
+        try (SnapshotSource source = new SnapshotSource(
+                        folder.resolve("out"),
+                        target -> {
+                            checkpoints.incrementAndGet();
+                            return writeFiles(target);
+                        },
+                        chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
+                SnapshotFetcher fetcher =
+                        new SnapshotFetcher(folder.resolve("in"), (_, request) -> source.onRequest(request), (fetched, index) -> {
+                            move(fetched, state);
+                            installed.complete(index);
+                        })) {
+            receiver.complete(fetcher);
+            fetcher.fetchFrom(1);
+
+            assertThat(installed.get()).isEqualTo(INDEX);
+            assertThat(source.neededAfter()).isEqualTo(INDEX);
+        }
+        assertThat(checkpoints).hasValue(1);
+        FILE_BYTES.forEach((name, bytes) -> assertThat(state.resolve(name)).hasBinaryContent(content(bytes)));
+    }
+
+    private static long writeFiles(Path target) throws IOException {
+        Files.createDirectory(target);
+        for (Map.Entry<String, Integer> file : FILE_BYTES.entrySet()) {
+            Files.write(target.resolve(file.getKey()), content(file.getValue()));
+        }
+        return INDEX;
+    }
+
+    private static byte[] content(int length) {
+        byte[] bytes = new byte[length];
+        new SplittableRandom(length).nextBytes(bytes);
+        return bytes;
+    }
+
+    private static void move(Path from, Path to) {
+        try {
+            Files.move(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

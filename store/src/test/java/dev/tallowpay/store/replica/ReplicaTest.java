@@ -1,0 +1,207 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.AMPLE;
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ReplicaTest {
+    private final TestShard shard;
+
+    ReplicaTest(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        shard.close();
+    }
+
+    @Test
+    void writesThatArriveTogetherShareAnEntry() {
+        TestReplica leader = shard.leader();
+        long before = (long) leader.status("commit");
+
+        List<Reply> replies = join(leader.onLoop(() -> send(leader, 500)));
+
+        assertThat(replies).hasOnlyElementsOfType(Reply.Answer.class);
+        assertThat((long) leader.status("commit") - before).isLessThan(50);
+        assertThat(shard.count()).isEqualTo(500);
+    }
+
+    @Test
+    void aFollowerRefusesWritesAndReads() {
+        TestReplica follower = shard.others(shard.leader()).getFirst();
+
+        assertThat(follower.call(increment("k"), AMPLE).join()).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+        assertThat(follower.call(TestShard.READ, AMPLE).join()).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+        assertThat(shard.count()).isZero();
+    }
+
+    @Test
+    void anExpiredWriteIsNeverAppended() {
+        TestReplica leader = shard.leader();
+        AtomicInteger appends = new AtomicInteger();
+        leader.observer = (_, _, _) -> appends.incrementAndGet();
+
+        assertThat(leader.call(increment("k"), Duration.ZERO).join()).isEqualTo(new Reply.Refused(Cause.EXPIRED));
+        assertThat(appends).hasValue(0);
+        assertThat(shard.count()).isZero();
+    }
+
+    @Test
+    void aWriteThatExpiresBetweenTheCheckAndTheAppendIsFencedOnEveryReplica() {
+        TestReplica leader = shard.leader();
+        shard.ask(increment("warm"));
+        AtomicInteger appends = new AtomicInteger();
+        leader.observer = (_, context, _) -> {
+            appends.incrementAndGet();
+            while (!context.deadline().expiredAt(System.nanoTime())) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        };
+
+        Reply reply = leader.call(increment("late"), Duration.ofMillis(150)).join();
+
+        assertThat(appends).hasValue(1);
+        assertThat(reply).isEqualTo(new Reply.Refused(Cause.EXPIRED));
+        assertThat(shard.count()).isEqualTo(1);
+        leader.stop();
+        assertThat(shard.count()).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderThatIsCutOffAnswersNothingAndCallsItsWriteUnknown() {
+        TestReplica old = shard.leader();
+        old.isolated = true;
+
+        CompletableFuture<Reply> write = old.call(increment("stranded"), AMPLE);
+        CompletableFuture<Reply> read = old.call(TestShard.READ, AMPLE);
+
+        assertThat(write.join()).isEqualTo(new Reply.Unknown(Cause.UNAVAILABLE));
+        assertThat(read.join()).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+        shard.ask(increment("elsewhere"));
+        old.isolated = false;
+        eventually().until(() -> old.status("applied").equals(shard.leader().status("applied")));
+        assertThat(shard.count()).isEqualTo(1);
+    }
+
+    @Test
+    void nothingIsAcknowledgedWhileTwoDisksAreFullAndWritesResumeWhenThereIsSpace() {
+        TestReplica leader = shard.leader();
+        List<TestReplica> followers = shard.others(leader);
+        followers.forEach(follower -> follower.diskFull = true);
+
+        CompletableFuture<Reply> write = leader.call(increment("k"), AMPLE);
+        eventually().until(() -> followers.stream().allMatch(follower -> (boolean) follower.status("disk_failing")));
+        assertThat(shard.count()).isZero();
+        assertThat(write).isNotDone();
+
+        followers.getFirst().diskFull = false;
+        assertThat(write.join()).isInstanceOf(Reply.Answer.class);
+    }
+
+    @Test
+    void aLeaderWithAFullDiskHandsOver() {
+        TestReplica old = shard.leader();
+        old.diskFull = true;
+        shard.ask(increment("a"));
+
+        eventually().until(() -> !shard.leader().equals(old));
+        shard.ask(increment("b"));
+        assertThat(shard.count()).isEqualTo(2);
+    }
+
+    @Test
+    void theBacklogIsBoundedAndWhatItRefusesNeverApplies() {
+        TestReplica leader = shard.leader();
+
+        shard.replicas().forEach(replica -> replica.diskFull = true);
+List<CompletableFuture<Reply>> writes = send(leader, Backlog.MAX_REQUESTS + 100);
+writes.getLast().join();
+shard.replicas().forEach(replica -> replica.diskFull = false);
+List<Reply> replies = join(writes);
+
+        assertThat(replies.subList(Backlog.MAX_REQUESTS, replies.size()))
+                .containsOnly(new Reply.Refused(Cause.OVERLOADED));
+        assertCountMatches(replies);
+    }
+
+    @Test
+    void aStoppingLeaderLeavesNoWriteUnknown() {
+        TestReplica leader = shard.leader();
+        shard.ask(increment("k0"));
+        List<CompletableFuture<Reply>> writes = leader.onLoop(() -> send(leader, 200));
+
+        leader.stop();
+
+        assertThat(join(writes)).hasOnlyElementsOfType(Reply.Answer.class);
+        assertThat(shard.count()).isEqualTo(200);
+    }
+
+    @Test
+    void anEmptyReplicaIsRebuiltFromASnapshotAndCanThenLead() throws IOException {
+        TestReplica victim = shard.others(shard.leader()).getFirst();
+        AtomicInteger written = new AtomicInteger();
+        eventually().until(() -> {
+            shard.ask(increment("k" + written.incrementAndGet()));
+            return shard.replicas().stream()
+                    .noneMatch(replica -> Files.exists(shard.dataDir(replica.self()).resolve("log/0000000000000001.log")));
+        });
+        victim.stop();
+        Folders.delete(shard.dataDir(victim.self()));
+
+        TestReplica rebuilt = shard.restart(victim);
+        eventually().until(() -> !rebuilt.status("role").equals("rejoining"));
+        eventually().until(() -> {
+            TestReplica leader = shard.leader();
+            if (!leader.equals(rebuilt)) {
+                // With its log behind, the third replica cannot win the election.
+                TestReplica third = shard.others(rebuilt).stream().filter(other -> !other.equals(leader)).findAny().orElseThrow();
+                third.isolated = true;
+                shard.ask(increment("k" + written.incrementAndGet()));
+                leader.isolated = true;
+                third.isolated = false;
+                shard.leader();
+                leader.isolated = false;
+            }
+            return leader.equals(rebuilt);
+        });
+
+        assertThat(shard.count()).isEqualTo(written.get());
+    }
+
+    private void assertCountMatches(List<Reply> replies) {
+        long answered = replies.stream().filter(Reply.Answer.class::isInstance).count();
+        long unknown = replies.stream().filter(Reply.Unknown.class::isInstance).count();
+        assertThat(shard.count()).isBetween(answered, answered + unknown);
+    }
+
+    private static List<CompletableFuture<Reply>> send(TestReplica replica, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> replica.call(increment("k" + i), AMPLE))
+                .toList();
+    }
+
+    private static List<Reply> join(List<CompletableFuture<Reply>> replies) {
+        return replies.stream().map(CompletableFuture::join).toList();
+    }
+}

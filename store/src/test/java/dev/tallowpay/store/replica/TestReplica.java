@@ -1,0 +1,172 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.raft.Witnesses;
+import dev.tallowpay.raft.log.Disk;
+import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.CoordinatedPolicy;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Messenger;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.WorkObserver;
+import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.state.RocksStateMachine;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** A real replica on real sockets and files. Tests call its handler directly, leader or not, and can cut it off. */
+final class TestReplica implements Node {
+    /** So small that a few writes outgrow the log that is kept. */
+    private static final int SEGMENT_BYTES = 1 << 10;
+
+    volatile boolean isolated;
+    volatile boolean diskFull;
+    volatile WorkObserver observer = WorkObserver.NONE;
+
+    private final RpcNode node;
+    private final CompletableFuture<Service> handler = new CompletableFuture<>();
+    private final Role role;
+    private volatile Standing standing = Standing.STANDBY;
+    private boolean stopped;
+
+    TestReplica(Peer self, Roster roster, Path dataDir) {
+        node = RpcNode.start(
+                new RpcSettings(self, roster, new byte[32], null, 0.15, Duration.ZERO),
+                new CoordinatedPolicy(),
+                WorkObserver.NONE);
+        role = onLoop(() -> start(dataDir));
+    }
+
+    private Role start(Path dataDir) {
+        Disk disk = new Disk() {
+            @Override
+            public void sync(Path file, FileChannel channel, long length) throws IOException {
+                if (diskFull) {
+                    throw new IOException("No space left on device");
+                }
+                Disk.super.sync(file, channel, length);
+            }
+        };
+        try {
+            Folders.create(dataDir);
+            return Replica.start(
+                    this,
+                    new StoreSettings(dataDir, disk, Witnesses.ALL),
+                    RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics()),
+                    SEGMENT_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean serving() {
+        return standing == Standing.SERVING;
+    }
+
+    Object status(String fact) {
+        return Objects.requireNonNull(onLoop(role::status).get(fact));
+    }
+
+    CompletableFuture<Reply> call(StoreRequest request, Duration budget) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        CallContext context = CallContext.of(Flow.PAYMENT, Deadline.after(budget, Clock.SYSTEM), Trace.NONE);
+        loop().execute(() -> handler.join().call(new Call(context, 0, request.toByteArray()), reply::complete));
+        return reply;
+    }
+
+    <T> T onLoop(Supplier<T> action) {
+        return CompletableFuture.supplyAsync(action, loop()).join();
+    }
+
+    void stop() {
+        if (!stopped) {
+            stopped = true;
+            CompletableFuture<Boolean> done = new CompletableFuture<>();
+            loop().execute(() -> role.stop(() -> done.complete(true)));
+            done.join();
+            node.close();
+        }
+    }
+
+    @Override
+    public Messenger messenger() {
+        return new Messenger() {
+            @Override
+            public boolean send(Peer to, byte[] message) {
+                return isolated || node.messenger().send(to, message);
+            }
+
+            @Override
+            public void onMessage(BiConsumer<Peer, byte[]> receiver) {
+                node.messenger().onMessage((from, message) -> {
+                    if (!isolated) {
+                        receiver.accept(from, message);
+                    }
+                });
+            }
+        };
+    }
+
+    @Override
+    public void serve(Service service) {
+        handler.complete(service);
+    }
+
+    @Override
+    public void advertise(Standing advertised) {
+        standing = advertised;
+    }
+
+    @Override
+    public WorkObserver observer() {
+        return observer;
+    }
+
+    @Override
+    public Peer self() {
+        return node.self();
+    }
+
+    @Override
+    public Roster roster() {
+        return node.roster();
+    }
+
+    @Override
+    public Loop loop() {
+        return node.loop();
+    }
+
+    @Override
+    public Service dependency(Tier tier) {
+        return node.dependency(tier);
+    }
+
+    @Override
+    public PrometheusRegistry metrics() {
+        return node.metrics();
+    }
+}

@@ -31,6 +31,8 @@ final class Election {
     private long loyalUntil;
     private long standAt;
     private boolean preVoting;
+    /** The pre-vote is at the leader's invitation, so the leader's heartbeats do not call it off. */
+    private boolean invited;
     /** A message that depends on the ballot, held until the ballot is durable. */
     private Runnable onceDurable = Election::nothing;
 
@@ -53,7 +55,9 @@ final class Election {
     }
 
     /** Whether this replica stands in the current term. A log that has reached the term shows that it is decided. */
-boolean candidate() { return log.ballot().votedFor() == self && log.last().term() < log.term(); }
+    boolean candidate() {
+        return log.ballot().votedFor() == self && log.last().term() < log.term();
+    }
 
     void heardLeader(int leader) {
         loyalUntil = member.clock().millis() + LOYALTY_MILLIS;
@@ -65,7 +69,7 @@ boolean candidate() { return log.ballot().votedFor() == self && log.last().term(
         int preferred = member.config().preferred();
         int firstInLine = leader == preferred ? (leader + 1) % RaftConfig.REPLICAS : preferred;
         standAt = member.clock().millis() + TIMEOUT_MILLIS + (self == firstInLine ? 0 : STAGGER_MILLIS);
-        preVoting = false;
+        preVoting &= invited;
     }
 
     void enter(long term) {
@@ -83,9 +87,10 @@ boolean candidate() { return log.ballot().votedFor() == self && log.last().term(
     }
 
     /** Starts a pre-vote. On a slow disk the last election is left to finish first. */
-    void stand(boolean invited) {
+    void stand(boolean byInvitation) {
         if (rejoin.caughtUp() && log.ballotDurable()) {
             preVoting = true;
+            invited = byInvitation;
             retrySoon();
             canvass(Canvass.newBuilder().setPreVote(true).setInvited(invited));
         }
@@ -97,6 +102,13 @@ boolean candidate() { return log.ballot().votedFor() == self && log.last().term(
             return;
         }
         Position theirs = new Position(canvass.getLastIndex(), canvass.getLastTerm());
+        // Two equals that granted each other's pre-votes would split the real vote, on slow links for ever.
+        boolean rival = preVoting && theirs.equals(log.last()) && rank(self) < rank(from);
+        if (canvass.getPreVote() && (rival || !theirs.covers(log.last()))) {
+            // It agrees that the leader is gone, and this replica is the one that can win.
+            stand(canvass.getInvited());
+            return;
+        }
         if (!theirs.covers(log.last()) || !rejoin.mayVoteFor(theirs)) {
             return;
         }
@@ -120,7 +132,8 @@ boolean candidate() { return log.ballot().votedFor() == self && log.last().term(
             return false;
         }
         if (!vote.getPreVote()) {
-            preVoting &= !candidate(); return candidate();
+            preVoting &= !candidate();
+            return candidate();
         }
         if (preVoting) {
             enter(log.term() + 1);
@@ -144,6 +157,10 @@ boolean candidate() { return log.ballot().votedFor() == self && log.last().term(
     private void canvass(Canvass.Builder canvass) {
         canvass.setLastIndex(log.last().index()).setLastTerm(log.last().term()).setIncarnation(member.incarnation());
         member.broadcast(Message.newBuilder().setCanvass(canvass));
+    }
+
+    private int rank(int replica) {
+        return Math.floorMod(replica - member.config().preferred(), RaftConfig.REPLICAS);
     }
 
     private void retrySoon() {

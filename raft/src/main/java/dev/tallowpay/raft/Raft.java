@@ -97,7 +97,9 @@ public final class Raft {
             }
             case CANVASS -> {
                 Canvass canvass = message.getCanvass();
-                if (leader == null || canvass.getInvited()) {
+                if (leader == null
+                        || (canvass.getInvited()
+                                && canvass.getLastIndex() == log.last().index())) {
                     election.onCanvass(from, canvass);
                 }
             }

@@ -26,11 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreFaultTest {
     private static final int WRITERS = 8;
     /** With one shard a credit is part of the write itself, so every balance that is read must have it. */
-private static final String SHOPPER = "shopper:ada";
+    private static final String SHOPPER = "shopper:ada";
 
-private static final String OPERATOR = "operator:olga";
-private static final String TOP_UP = "POST /v1/top-ups";
-private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
+    private static final String OPERATOR = "operator:olga";
+    private static final String TOP_UP = "POST /v1/top-ups";
+    private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
 
     @TempDir
     Path dir;
@@ -38,8 +38,6 @@ private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
     private interface Damage {
         void to(Path dataDir, Path backup) throws IOException;
     }
-
-    
 
     @Test
     void leadersKilledUnderLoadLoseNothingAcknowledgedAndApplyNothingRefused() throws Exception {
@@ -66,7 +64,9 @@ private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
 
             long appliedUnseen = 0;
             for (Future<List<String>> keys : unknownKeys) {
-                appliedUnseen += keys.get().stream().filter(key -> closesAsApplied(cluster, key)).count();
+                appliedUnseen += keys.get().stream()
+                        .filter(key -> closesAsApplied(cluster, key))
+                        .count();
             }
             assertThat(cluster.balance(SHOPPER)).isEqualTo(opening + applied.get() + appliedUnseen);
         }
@@ -107,7 +107,8 @@ private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
             damage.to(control.dataDir(b), dir.resolve("backup"));
             control.start(List.of(b, c));
 
-            Eventually.until("B and C to start", () -> roles(control, List.of(b, c)).size() == 2);
+            Eventually.until(
+                    "B and C to start", () -> roles(control, List.of(b, c)).size() == 2);
             // Long enough for several elections, if they were going to hold one.
             for (int i = 0; i < 30; i++) {
                 assertThat(roles(control, List.of(b, c))).isSubsetOf("rejoining");
@@ -129,7 +130,8 @@ private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
         List<String> unknown = new ArrayList<>();
         for (int i = 0; running.get(); i++) {
             String key = name + "-" + i;
-            switch (cluster.attempt(cluster.gateway(0), OPERATOR, TOP_UP, key, ONE_UNIT).outcome()) {
+            switch (cluster.attempt(cluster.gateway(0), OPERATOR, TOP_UP, key, ONE_UNIT)
+                    .outcome()) {
                 case "applied" -> applied.incrementAndGet();
                 case "unknown" -> unknown.add(key);
                 default -> Thread.sleep(10);
@@ -153,8 +155,6 @@ private static final String ONE_UNIT = "{\"shopper\": \"ada\", \"amount\": 1}";
         TestCluster.Answer closed = cluster.write(OPERATOR, "POST /v1/keys/" + key + "/close", "", "");
         return closed.body().required("state").asText().equals("applied");
     }
-
-    
 
     private static void awaitMore(AtomicLong applied) {
         long target = applied.get() + 200;

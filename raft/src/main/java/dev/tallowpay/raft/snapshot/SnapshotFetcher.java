@@ -145,5 +145,8 @@ public final class SnapshotFetcher implements AutoCloseable {
                 && chunk.getCrc32C() == Transfers.checksum(chunk.getData());
     }
 
-    @Override public void close() { Transfers.end(thread); }
+    @Override
+    public void close() {
+        Transfers.end(thread);
+    }
 }

@@ -16,7 +16,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,8 +125,9 @@ public final class SnapshotSource implements AutoCloseable {
         }
     }
 
-    
-
     /** Ends any transfer, and waits until its checkpoint is deleted. */
-@Override public void close() { Transfers.end(thread); }
+    @Override
+    public void close() {
+        Transfers.end(thread);
+    }
 }

@@ -83,7 +83,9 @@ class FileLogDamageTest {
             damaged[at] ^= 0x10;
             Files.write(firstFile(), damaged);
 
-            assertThatThrownBy(fixture::open).isInstanceOf(CorruptLogException.class).hasMessageContaining("rebuilt");
+            assertThatThrownBy(fixture::open)
+                    .isInstanceOf(CorruptLogException.class)
+                    .hasMessageContaining("rebuilt");
             assertThat(firstFile()).hasBinaryContent(damaged);
         }
     }
@@ -114,9 +116,13 @@ class FileLogDamageTest {
         Path middle = fixture.files().get(1);
 
         Files.write(middle, Arrays.copyOf(Files.readAllBytes(middle), 30));
-        assertThatThrownBy(fixture::open).isInstanceOf(CorruptLogException.class).hasMessageContaining("bad frame");
+        assertThatThrownBy(fixture::open)
+                .isInstanceOf(CorruptLogException.class)
+                .hasMessageContaining("bad frame");
         Files.delete(middle);
-        assertThatThrownBy(fixture::open).isInstanceOf(CorruptLogException.class).hasMessageContaining("missing");
+        assertThatThrownBy(fixture::open)
+                .isInstanceOf(CorruptLogException.class)
+                .hasMessageContaining("missing");
     }
 
     @Test
@@ -135,7 +141,8 @@ class FileLogDamageTest {
     @Test
     void aLaterFormatIsRefusedByName() throws Exception {
         CRC32C crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(20).putInt(2).putInt(0).putLong(1).putInt(0).flip());
+        crc.update(
+                ByteBuffer.allocate(20).putInt(2).putInt(0).putLong(1).putInt(0).flip());
         ByteBuffer frame = ByteBuffer.allocate(16).putInt(0x54504c47).putInt(2).putInt(0);
         Files.write(firstFile(), frame.putInt((int) crc.getValue()).array());
 

@@ -51,7 +51,10 @@ final class FileLogFixture {
     }
 
     static Entry entry(long term, String text) {
-        return Entry.newBuilder().setTerm(term).setPayload(ByteString.copyFromUtf8(text)).build();
+        return Entry.newBuilder()
+                .setTerm(term)
+                .setPayload(ByteString.copyFromUtf8(text))
+                .build();
     }
 
     static List<Entry> entries(Storage log) {

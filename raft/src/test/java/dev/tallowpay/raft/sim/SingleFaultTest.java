@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.raft.Raft;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What each fault costs, in virtual time. The clients' own gaps between writes reach about 150 ms. */
@@ -31,7 +31,7 @@ class SingleFaultTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, 10);
+        return LongStream.range(0, Long.getLong("fault.seeds", 10));
     }
 
     @Test
@@ -107,7 +107,8 @@ class SingleFaultTest {
     @Test
     void schedulingPausesCauseNoElection() {
         for (int i = 0; i < 100; i++) {
-            group.machine(group.world().random().nextInt(3)).freeze(group.world().between(100, 250));
+            group.machine(group.world().random().nextInt(3))
+                    .freeze(group.world().between(100, 250));
             group.world().runFor(300);
         }
 

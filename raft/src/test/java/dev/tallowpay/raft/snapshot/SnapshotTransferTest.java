@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +37,10 @@ class SnapshotTransferTest {
         transfer((number, chunk) -> switch (number) {
             case 0 -> List.of();
             case 2 -> List.of(chunk, chunk);
-            case 4 -> List.of(chunk.toBuilder().setData(ByteString.copyFromUtf8("damaged")).build());
+            case 4 ->
+                List.of(chunk.toBuilder()
+                        .setData(ByteString.copyFromUtf8("damaged"))
+                        .build());
             default -> List.of(chunk);
         });
     }
@@ -56,8 +58,8 @@ class SnapshotTransferTest {
                             return writeFiles(target);
                         },
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
-                SnapshotFetcher fetcher =
-                        new SnapshotFetcher(folder.resolve("in"), (_, request) -> source.onRequest(request), (fetched, index) -> {
+                SnapshotFetcher fetcher = new SnapshotFetcher(
+                        folder.resolve("in"), (_, request) -> source.onRequest(request), (fetched, index) -> {
                             move(fetched, state);
                             installed.complete(index);
                         })) {

@@ -237,7 +237,8 @@ public final class Replica implements Role {
             closed = true;
             reads.abandonRounds();
             intake.resign();
-            applier.close(() -> { snapshots.close();
+            applier.close(() -> {
+                snapshots.close();
                 closeLog();
                 loop.execute(stop.stopped());
             });

@@ -135,10 +135,10 @@ class ReplicaTest {
         TestReplica leader = shard.leader();
 
         shard.replicas().forEach(replica -> replica.diskFull = true);
-List<CompletableFuture<Reply>> writes = send(leader, Backlog.MAX_REQUESTS + 100);
-writes.getLast().join();
-shard.replicas().forEach(replica -> replica.diskFull = false);
-List<Reply> replies = join(writes);
+        List<CompletableFuture<Reply>> writes = send(leader, Backlog.MAX_REQUESTS + 100);
+        writes.getLast().join();
+        shard.replicas().forEach(replica -> replica.diskFull = false);
+        List<Reply> replies = join(writes);
 
         assertThat(replies.subList(Backlog.MAX_REQUESTS, replies.size()))
                 .containsOnly(new Reply.Refused(Cause.OVERLOADED));
@@ -164,7 +164,8 @@ List<Reply> replies = join(writes);
         eventually().until(() -> {
             shard.ask(increment("k" + written.incrementAndGet()));
             return shard.replicas().stream()
-                    .noneMatch(replica -> Files.exists(shard.dataDir(replica.self()).resolve("log/0000000000000001.log")));
+                    .noneMatch(replica ->
+                            Files.exists(shard.dataDir(replica.self()).resolve("log/0000000000000001.log")));
         });
         victim.stop();
         Folders.delete(shard.dataDir(victim.self()));
@@ -175,7 +176,10 @@ List<Reply> replies = join(writes);
             TestReplica leader = shard.leader();
             if (!leader.equals(rebuilt)) {
                 // With its log behind, the third replica cannot win the election.
-                TestReplica third = shard.others(rebuilt).stream().filter(other -> !other.equals(leader)).findAny().orElseThrow();
+                TestReplica third = shard.others(rebuilt).stream()
+                        .filter(other -> !other.equals(leader))
+                        .findAny()
+                        .orElseThrow();
                 third.isolated = true;
                 shard.ask(increment("k" + written.incrementAndGet()));
                 leader.isolated = true;

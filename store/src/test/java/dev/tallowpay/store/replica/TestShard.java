@@ -33,7 +33,9 @@ final class TestShard implements AutoCloseable {
     private static final String OWNER = "shopper:ada";
     private static final Counter COUNTER = Counter.newBuilder().setTotal(0).build();
     static final StoreRequest READ = StoreRequest.newBuilder()
-            .setQuery(Query.newBuilder().setOwner(OWNER).addReads(Read.newBuilder().setCounter(COUNTER)))
+            .setQuery(Query.newBuilder()
+                    .setOwner(OWNER)
+                    .addReads(Read.newBuilder().setCounter(COUNTER)))
             .build();
 
     private final Path folder;
@@ -53,7 +55,9 @@ final class TestShard implements AutoCloseable {
             roster = new Roster(peers);
         }
         roster.replicas(0).forEach(peer -> replicas.add(new TestReplica(peer, roster, dataDir(peer))));
-        eventually().until(() -> replicas.stream().allMatch(replica -> !replica.status("applied").equals(0L)));
+        eventually()
+                .until(() -> replicas.stream()
+                        .allMatch(replica -> !replica.status("applied").equals(0L)));
     }
 
     static ConditionFactory eventually() {
@@ -62,8 +66,8 @@ final class TestShard implements AutoCloseable {
 
     /** Adds one to the counter, once for each key. */
     static StoreRequest increment(String key) {
-        Mutation.Builder add =
-                Mutation.newBuilder().setAdd(Mutation.Add.newBuilder().setCounter(COUNTER).setDelta(1));
+        Mutation.Builder add = Mutation.newBuilder()
+                .setAdd(Mutation.Add.newBuilder().setCounter(COUNTER).setDelta(1));
         return StoreRequest.newBuilder()
                 .setTransaction(Transaction.newBuilder()
                         .setOwner(OWNER)

@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
 import java.util.Map;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
@@ -30,6 +31,11 @@ public final class GatewayRole implements Role {
     /** Call on the loop. */
     public static GatewayRole start(Node node, GatewaySettings settings, Edge edge) {
         return new GatewayRole(node, settings, edge);
+    }
+
+    /** Where the gateway listens, once it is ready. */
+    public InetSocketAddress address() {
+        return (InetSocketAddress) bound.channel().localAddress();
     }
 
     @Override

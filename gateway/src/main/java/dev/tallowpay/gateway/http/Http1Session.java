@@ -37,6 +37,9 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     /** Closing with unread input resets the connection, which could destroy our last answer. */
     private static final Duration LINGER = Duration.ofSeconds(1);
 
+    /** Reading stops at {@link HttpLimits#PIPELINE}, but all of the last read, up to 64 KiB, is still decoded. */
+    private static final int MAX_DECODED_AHEAD = 2_048;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private record Received(HttpRequest head, Inbound request) {}
@@ -44,7 +47,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private final Connection connection;
     private final HttpServerCodec codec = new HttpServerCodec(new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.HEADER_BYTES)
-            .setMaxHeaderSize(HttpLimits.HEADER_BYTES));
+            .setMaxHeaderSize(HttpLimits.HEADER_BYTES), MAX_DECODED_AHEAD);
     private final ArrayDeque<Received> waiting = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
 

@@ -44,10 +44,11 @@ public final class HttpServer {
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
-                // Emptying the accept queue in one turn is what lets the horizon speak for it.
+                // Emptying the accept queue in one turn is what lets the horizon speak for it. Unless told
+                // not to guess whether there is more, Netty's epoll transport accepts one connection a turn.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG + 1))
+                        new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false).maxMessagesPerRead(BACKLOG + 1))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {

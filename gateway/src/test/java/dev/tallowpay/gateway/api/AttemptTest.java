@@ -1,0 +1,165 @@
+package dev.tallowpay.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.HeldEdge;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** From a request to the attempt that the edge sees, and from its verdict to the answer. */
+class AttemptTest {
+    private final HeldEdge edge = new HeldEdge();
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway(edge);
+
+    private Attempt attemptOf(Call call) throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(call);
+            return edge.next().attempt();
+        }
+    }
+
+    private Request requestOf(Call call) throws Exception {
+        return (Request) attemptOf(call).request();
+    }
+
+    private Answer answerTo(Call call, Verdict verdict) throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(call);
+            edge.next().answer(gateway, verdict);
+            return wire.read();
+        }
+    }
+
+    @Test
+    void carriesTheHeaders() throws Exception {
+        Attempt attempt = attemptOf(Call.checkout("k")
+                .set("traceparent", "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01")
+                .set("x-request-id", "r1")
+                .set("attempt", "2")
+                .set("patience-ms", "9000")
+                .set("retry-ticket", "t"));
+
+        assertThat(attempt.flow()).isEqualTo(Flow.PAYMENT);
+        assertThat(attempt.trace()).isEqualTo(new Trace(0x0af7651916cd43ddL, 0x8448eb211c80319cL));
+        assertThat(((Request) attempt.request()).getRequestId()).isEqualTo("r1");
+        assertThat(attempt.number()).isEqualTo(2);
+        assertThat(attempt.patienceNanos()).isEqualTo(9_000_000_000L);
+        assertThat(attempt.ticket()).isEqualTo("t");
+        assertThat(attempt.deadline().remainingNanos(attempt.arrivedAt())).isEqualTo(2_000_000_000L);
+    }
+
+    @Test
+    void cutsTheBudgetAndReplacesAMalformedTrace() throws Exception {
+        Attempt attempt = attemptOf(
+                Call.checkout("k").set("deadline-ms", "9".repeat(30)).set("traceparent", "00-" + "0".repeat(52)));
+
+        assertThat(Duration.ofNanos(attempt.deadline().remainingNanos(attempt.arrivedAt())))
+                .hasSeconds(30);
+        assertThat(attempt.trace()).isNotEqualTo(Trace.NONE);
+    }
+
+    @Test
+    void theSpellingOfARequestDoesNotMakeItAnother() throws Exception {
+        Call plain = Call.checkout("a\"b");
+        Call respelled = plain.key("\"a\\\"b\"").body("""
+                { "expected_total": 2598, "items": [ {"quantity": 2, "sku": "\\u0061"} ],
+                  "merchant": "m1" }
+                """);
+
+        assertThat(requestOf(respelled).getKey()).isEqualTo("a\"b");
+        assertThat(requestOf(respelled).getFingerprint())
+                .isEqualTo(requestOf(plain).getFingerprint())
+                .isNotEqualTo(
+                        requestOf(plain.body(Call.CHECKOUT.replace(":2}", ":3}"))).getFingerprint());
+        assertThat(attemptOf(respelled).intention())
+                .isEqualTo(attemptOf(plain).intention())
+                .isNotEqualTo(attemptOf(plain.as("shopper:bob")).intention())
+                .isNotEqualTo(attemptOf(plain.key("other")).intention());
+    }
+
+    @Test
+    void decodesPathSegments() throws Exception {
+        Request request = requestOf(Call.of("DELETE", "/v1/cart/items/caf%C3%A9/a%2Fb+c")
+                .as("shopper:ann")
+                .key("k"));
+
+        assertThat(request.getRemoveFromCart().getMerchant()).isEqualTo("café");
+        assertThat(request.getRemoveFromCart().getSku()).isEqualTo("a/b+c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXPIRED, 504, 504",
+        "OVERLOADED, 503, 503",
+        "STALLED, 503, 503",
+        "UNAVAILABLE, 503, 503",
+        "UNFAIR, 429, 503",
+        "RETRY_BUDGET, 429, 503"
+    })
+    void everyFailureHasItsOutcomeAndAHint(Cause cause, int refusedStatus, int unknownStatus) throws Exception {
+        Answer refused = answerTo(Call.checkout("k"), new Verdict(new Reply.Refused(cause), 1_000_000_001, "t"));
+        Answer unknown = answerTo(Call.checkout("k"), new Verdict(new Reply.Unknown(cause), 0, null));
+
+        assertThat(refused.status()).isEqualTo(refusedStatus);
+        assertThat(refused.headers())
+                .containsEntry("outcome", "refused")
+                .containsEntry("retry-after", "2")
+                .containsEntry("retry-after-ms", "1001")
+                .containsEntry("retry-ticket", "t");
+        assertThat(unknown.status()).isEqualTo(unknownStatus);
+        assertThat(unknown.headers())
+                .containsEntry("outcome", "unknown")
+                .containsEntry("retry-after", "1")
+                .doesNotContainKey("retry-ticket");
+    }
+
+    @Test
+    void aReplayedDeclineIsTheSameBytes() throws Exception {
+        Response.Builder decline = Response.newBuilder()
+                .setRequestId("first")
+                .setDecline(Decline.newBuilder()
+                        .setReason(Decline.Reason.TOTAL_DIFFERS)
+                        .setTotal(7));
+
+        Answer first = answerTo(Call.checkout("k"), TestGateway.answer(decline));
+        Answer replay = answerTo(Call.checkout("k"), TestGateway.answer(decline.setReplayed(true)));
+
+        assertThat(first.status()).isEqualTo(409);
+        assertThat(first.headers()).containsEntry("outcome", "not_applied").doesNotContainKey("idempotent-replayed");
+        assertThat(replay.headers()).containsEntry("idempotent-replayed", "true");
+        assertThat(replay.body()).isEqualTo(first.body()).contains("\"total\":7", "\"request_id\":\"first\"");
+    }
+
+    @Test
+    void anAnswerThatCannotBeUnderstoodIsUnknown() throws Exception {
+        Answer garbled = answerTo(Call.checkout("k"), TestGateway.answer(Response.newBuilder()));
+        Answer next = answerTo(
+                Call.checkout("k"),
+                TestGateway.answer(Response.newBuilder()
+                        .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.KEY_REUSED))));
+
+        assertThat(garbled.headers()).containsEntry("outcome", "unknown");
+        assertThat(garbled.code()).isEqualTo("unavailable");
+        assertThat(next.code()).isEqualTo("key_reused");
+    }
+}

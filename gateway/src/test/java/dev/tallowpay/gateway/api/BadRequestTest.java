@@ -1,0 +1,101 @@
+package dev.tallowpay.gateway.api;
+
+import static dev.tallowpay.gateway.kit.Call.CHECKOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.HeldEdge;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class BadRequestTest {
+    private static final HeldEdge EDGE = new HeldEdge();
+
+    @AutoClose
+    private static final TestGateway GATEWAY = new TestGateway(EDGE);
+
+    record Bad(Call call, int status, String code, String cause) {}
+
+    static Stream<Bad> cases() {
+        Call good = Call.checkout("k");
+        String expired = new TokenMint(Call.TOKEN_KEY).mint("shopper:ann", Instant.ofEpochSecond(1_000));
+        String foreign = new TokenMint(new byte[32]).mint("shopper:ann", Instant.MAX);
+        String item = "{\"sku\":\"a\",\"quantity\":2}";
+        return Stream.of(
+                new Bad(good.body(""), 400, "malformed_json", "empty"),
+                new Bad(good.body("{\"merchant\":"), 400, "malformed_json", "column"),
+                new Bad(good.body(CHECKOUT + "{}"), 400, "malformed_json", "after the end"),
+                field(good.body("[]"), "must be an object"),
+                field(good.body("{}"), "merchant is missing"),
+                field(good.body(CHECKOUT.replace(":2}", ":0}")), "quantity must be from 1"),
+                field(good.body(CHECKOUT.replace(":2}", ":-1}")), "quantity must be from 1"),
+                field(good.body(CHECKOUT.replace(":2}", ":1.0}")), "quantity must be a whole number"),
+                field(good.body(CHECKOUT.replace(":2}", ":\"2\"}")), "quantity must be a whole number"),
+                field(good.body(CHECKOUT.replace("2598", "9223372036854775807")), "expected_total must be from"),
+                field(good.body(CHECKOUT.replace("2598", "18446744073709554214")), "expected_total is out of range"),
+                field(good.body(CHECKOUT.replace("2598", "1,\"expected_total\":2")), "more than once"),
+                field(good.body(CHECKOUT.replace("2598", "1,\"currency\":\"EUR\"")), "not currency"),
+                field(good.body(CHECKOUT.replace("\"m1\"", "null")), "merchant must be a string"),
+                field(good.body(CHECKOUT.replace("m1", "m\\u0000")), "control characters"),
+                field(good.body(CHECKOUT.replace(item, "")), "number of items"),
+                field(good.body(CHECKOUT.replace(item, (item + ",").repeat(100) + item)), "number of items"),
+                field(Call.of("DELETE", "/v1/cart/items/m1/%ff").as("shopper:ann").key("k"), "UTF-8"),
+                field(Call.of("POST", "/v1/keys/%0a/close").as("shopper:ann"), "printable"),
+                field(Call.of("GET", "/v1/events?after=x").as("shopper:ann"), "cursor"),
+                field(Call.of("GET", "/v1/orders?limit=4294967297").as("shopper:ann"), "limit must be"),
+                new Bad(good.without("idempotency-key"), 400, "missing_key", "Idempotency-Key"),
+                header(good.key("k".repeat(256)), "1 to 255"),
+                header(good.key("\"\""), "1 to 255"),
+                header(good.key("\"a\"b\""), "quotes"),
+                header(good.add("idempotency-key", "other"), "more than once"),
+                header(good.set("deadline-ms", "-1"), "Deadline-Ms"),
+                header(good.set("x-request-id", "é"), "X-Request-Id"),
+                new Bad(good.without("authorization"), 401, "missing_token", "Bearer"),
+                new Bad(good.set("authorization", "Bearer x"), 401, "invalid_token", "JWT"),
+                new Bad(good.set("authorization", "Bearer " + foreign), 401, "invalid_token", "this cluster's key"),
+                new Bad(good.set("authorization", "Bearer " + expired), 401, "expired_token", "exp"),
+                new Bad(good.as("merchant:ann"), 403, "forbidden", "merchant"),
+                new Bad(Call.of("POST", "/v1/top-ups").as("shopper:ann").key("k"), 403, "forbidden", "shopper"),
+                new Bad(Call.of("POST", "/v1/checkout"), 404, "no_such_path", "openapi"),
+                new Bad(Call.of("PUT", "/v1/checkouts"), 405, "wrong_method", "POST"),
+                new Bad(good.body(CHECKOUT + " ".repeat(40_000)), 413, "body_too_large", "32768"),
+                new Bad(good.set("cookie", "c".repeat(9_000)), 431, "headers_too_large", "8192"));
+    }
+
+    private static Bad field(Call call, String cause) {
+        return new Bad(call, 400, "invalid_field", cause);
+    }
+
+    private static Bad header(Call call, String cause) {
+        return new Bad(call, 400, "invalid_header", cause);
+    }
+
+    @ParameterizedTest
+    @MethodSource("cases")
+    void namesTheCauseAndGoesNoFurther(Bad bad) throws IOException {
+        for (Protocol protocol : Protocol.values()) {
+            try (Wire wire = protocol.over(GATEWAY.socket())) {
+                Answer answer = wire.call(bad.call());
+
+                assertThat(answer.status()).as("%s: %s", protocol, answer).isEqualTo(bad.status());
+                assertThat(answer.code()).isEqualTo(bad.code());
+                assertThat(answer.json().path("detail").asText()).contains(bad.cause());
+                assertThat(answer.headers())
+                        .containsEntry("content-type", "application/problem+json")
+                        .containsKey("x-request-id");
+                assertThat(answer.headers().get("outcome"))
+                        .isEqualTo(bad.call().method().equals("GET") ? null : "refused");
+                assertThat(EDGE.waiting()).isZero();
+            }
+        }
+    }
+}

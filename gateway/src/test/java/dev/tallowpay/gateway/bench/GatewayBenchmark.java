@@ -1,0 +1,170 @@
+package dev.tallowpay.gateway.bench;
+
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Http1Wire;
+import dev.tallowpay.gateway.kit.Http2Wire;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * The CPU that the HTTP edge spends on one checkout, kernel included, with nothing behind it. Every request has a
+ * new token, key and trace. Run it with bench/gateway/run.
+ *
+ * <p>Arguments: a folder with cert.pem and key.pem, then any of {@code http1}, {@code tls}, {@code huffman}, {@code
+ * refuse}, {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
+ */
+public final class GatewayBenchmark {
+    private static final int CLIENTS = 6;
+    private static final int BATCH = 100;
+
+    private final List<String> options;
+    private final LongAdder answered = new LongAdder();
+    private volatile boolean running = true;
+
+    private GatewayBenchmark(List<String> options) {
+        this.options = options;
+    }
+
+    public static void main(String[] args) throws Exception {
+        new GatewayBenchmark(List.of(args).subList(1, args.length)).run(Path.of(args[0]));
+    }
+
+    private void run(Path keys) throws Exception {
+        boolean tls = options.contains("tls");
+        File certificate = keys.resolve("cert.pem").toFile();
+        Verdict refusal = new Verdict(new Reply.Refused(Cause.STALLED), 1_500_000_000, "t".repeat(32));
+        Edge edge = (attempt, done) -> done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
+        SocketFactory sockets = tls ? trusting(certificate.toPath()) : SocketFactory.getDefault();
+        var serverTls = tls
+                ? SslContextBuilder.forServer(certificate, keys.resolve("key.pem").toFile())
+                        .build()
+                : null;
+        try (TestGateway gateway = new TestGateway(edge, HttpLimits.DEFAULT, serverTls);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<?>> clients = new ArrayList<>();
+            for (int i = 0; i < CLIENTS; i++) {
+                clients.add(threads.submit(() -> drive(gateway, sockets)));
+            }
+            Thread.sleep(6_000);
+            measure(gateway);
+            running = false;
+            for (Future<?> client : clients) {
+                client.get();
+            }
+        }
+    }
+
+    private void measure(TestGateway gateway) throws InterruptedException {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long loop = gateway.onLoop(() -> Thread.currentThread().threadId());
+        double[] micros = new double[5];
+        long count = 0;
+        long allocated = -threads.getThreadAllocatedBytes(loop);
+        for (int second = 0; second < micros.length; second++) {
+            long cpu = threads.getThreadCpuTime(loop);
+            long before = answered.sum();
+            Thread.sleep(1_000);
+            long done = answered.sum() - before;
+            micros[second] = (threads.getThreadCpuTime(loop) - cpu) / 1e3 / done;
+            count += done;
+        }
+        allocated += threads.getThreadAllocatedBytes(loop);
+        Arrays.sort(micros);
+        System.out.printf(
+                "%-28s %7.2f us CPU (%.2f to %.2f) %,8d bytes allocated %,9d requests/s%n",
+                options, micros[2], micros[0], micros[4], allocated / count, count / micros.length);
+    }
+
+    private boolean drive(TestGateway gateway, SocketFactory sockets) throws IOException {
+        TokenMint mint = new TokenMint(Call.TOKEN_KEY);
+        boolean reconnect = options.contains("reconnect");
+        int batch = reconnect || options.contains("single") ? 1 : BATCH;
+        while (running) {
+            Socket socket = sockets.createSocket(
+                    gateway.address().getAddress(), gateway.address().getPort());
+            try (Wire wire = options.contains("http1")
+                    ? new Http1Wire(socket)
+                    : new Http2Wire(socket, options.contains("huffman"))) {
+                do {
+                    exchange(wire, mint, batch);
+                } while (running && !reconnect);
+            }
+        }
+        return true;
+    }
+
+    private void exchange(Wire wire, TokenMint mint, int batch) throws IOException {
+        ByteArrayOutputStream requests = new ByteArrayOutputStream();
+        for (int i = 0; i < batch; i++) {
+            requests.write(wire.encode(checkout(mint)));
+        }
+        wire.write(requests.toByteArray());
+        for (int i = 0; i < batch; i++) {
+            Answer answer = wire.read();
+            if (!answer.body().contains(options.contains("refuse") ? "\"stalled\"" : "\"total\":2598")) {
+                throw new IllegalStateException("wrong answer: " + answer);
+            }
+        }
+        answered.add(batch);
+    }
+
+    private static Call checkout(TokenMint mint) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        String key = new UUID(random.nextLong(), random.nextLong()).toString();
+        String token = mint.mint("shopper:s" + random.nextInt(2_000_000), Instant.now().plusSeconds(3_600));
+        List<Map.Entry<String, String>> headers = List.of(
+                Map.entry("authorization", "Bearer " + token),
+                Map.entry("content-type", "application/json"),
+                Map.entry("idempotency-key", key),
+                Map.entry("traceparent", "00-" + key.replace("-", "") + "-b7ad6b7169203331-01"),
+                Map.entry("deadline-ms", "2000"),
+                Map.entry("attempt", "1"),
+                Map.entry("patience-ms", "30000"));
+        return new Call("POST", "/v1/checkouts", headers, new byte[0]).body(Call.CHECKOUT);
+    }
+
+    private static SocketFactory trusting(Path certificate) throws Exception {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        try (var pem = Files.newInputStream(certificate)) {
+            store.setCertificateEntry(
+                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context.getSocketFactory();
+    }
+}

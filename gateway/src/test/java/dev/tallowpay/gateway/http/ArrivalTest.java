@@ -1,0 +1,162 @@
+package dev.tallowpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Whatever waited through a freeze, wherever it waited, counts from before the freeze; nothing else does. */
+class ArrivalTest {
+    private static final long FREEZE_MILLIS = 500;
+
+    private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway((attempt, done) -> {
+        arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
+        done.accept(TestGateway.receipt(attempt));
+    });
+
+    private Wire warm(Protocol protocol, Socket socket) throws IOException {
+        Wire wire = protocol.over(socket);
+        wire.call(Call.checkout("warm"));
+        arrivals.clear();
+        return wire;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void inTheAcceptQueue(Protocol protocol) throws Exception {
+        Runnable thaw = gateway.freeze();
+        long frozenAt = System.nanoTime();
+        List<Wire> wires = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            wires.add(protocol.over(gateway.socket()));
+            wires.getLast().send(Call.checkout("k" + i));
+        }
+        Thread.sleep(FREEZE_MILLIS);
+        thaw.run();
+        for (Wire wire : wires) {
+            try (wire) {
+                wire.read();
+            }
+        }
+
+        assertThat(arrivals.values()).hasSize(100).allMatch(at -> at <= frozenAt);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void partlyRead(Protocol protocol) throws Exception {
+        try (Wire wire = warm(protocol, gateway.socket())) {
+            byte[] request = wire.encode(Call.checkout("k"));
+            wire.write(Arrays.copyOf(request, request.length - 5));
+            Thread.sleep(FREEZE_MILLIS);
+            long finishedAt = System.nanoTime();
+            wire.write(Arrays.copyOfRange(request, request.length - 5, request.length));
+            wire.read();
+
+            assertThat(arrivals.get("k")).isLessThan(finishedAt - FREEZE_MILLIS * 1_000_000);
+        }
+    }
+
+    /** The sender trickles its backlog out, as it would over a real link, so our socket keeps running dry. */
+    @ParameterizedTest
+    @EnumSource
+    void behindAFullWindow(Protocol protocol) throws Exception {
+        int count = 1_000;
+        try (Wire wire = warm(protocol, gateway.socket())) {
+            ByteArrayOutputStream backlog = new ByteArrayOutputStream();
+            for (int i = 0; i < count; i++) {
+                backlog.write(wire.encode(Call.checkout("k" + i).body(Call.CHECKOUT + " ".repeat(200))));
+            }
+            byte[] bytes = backlog.toByteArray();
+            int window = 60_000;
+            Runnable thaw = gateway.freeze();
+            long frozenAt = System.nanoTime();
+            wire.write(Arrays.copyOf(bytes, window));
+            Thread.sleep(FREEZE_MILLIS);
+            // Holding the wire's lock keeps its reply to a PING behind the backlog, as TCP would.
+            FutureTask<Void> sender = new FutureTask<>(() -> {
+                synchronized (wire) {
+                    thaw.run();
+                    for (int at = window; at < bytes.length; at += window) {
+                        Thread.sleep(25);
+                        wire.write(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + window)));
+                    }
+                }
+                return null;
+            });
+            Thread.ofPlatform().start(sender);
+            for (int i = 0; i < count; i++) {
+                wire.read();
+            }
+            sender.get();
+
+            assertThat(arrivals.values()).hasSize(count).allMatch(at -> at <= frozenAt);
+            Thread.sleep(protocol == Protocol.HTTP_1 ? 1_100 : 0);
+            wire.call(Call.checkout("fresh"));
+            assertThat(arrivals.get("fresh")).isGreaterThan(frozenAt + FREEZE_MILLIS * 1_000_000);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theRequestAfterAnOldOneIsNew(Protocol protocol) throws Exception {
+        try (Wire wire = warm(protocol, gateway.socket())) {
+            Runnable thaw = gateway.freeze();
+            long frozenAt = System.nanoTime();
+            wire.send(Call.checkout("old"));
+            Thread.sleep(FREEZE_MILLIS);
+            thaw.run();
+            wire.read();
+            letTurnsPass();
+            wire.call(Call.checkout("new"));
+
+            assertThat(arrivals.get("old")).isLessThanOrEqualTo(frozenAt);
+            assertThat(arrivals.get("new")).isGreaterThan(frozenAt + FREEZE_MILLIS * 1_000_000);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void neitherAnIdleNorABusyConnectionAgesItsRequests(Protocol protocol) throws Exception {
+        try (Wire wire = protocol.over(gateway.socket())) {
+            Thread.sleep(FREEZE_MILLIS);
+            long idleUntil = System.nanoTime();
+            letTurnsPass();
+            long[] sentAt = new long[500];
+            for (int i = 0; i < sentAt.length; i++) {
+                sentAt[i] = System.nanoTime();
+                wire.call(Call.checkout("k" + i));
+            }
+
+            assertThat(arrivals.get("k0")).isBetween(idleUntil, sentAt[0]);
+            for (int i = 10; i < sentAt.length; i++) {
+                assertThat(arrivals.get("k" + i)).isBetween(sentAt[i - 10], System.nanoTime());
+            }
+        }
+    }
+
+    private void letTurnsPass() {
+        long from = System.nanoTime();
+        while (gateway.onLoop(gateway.loop()::previousPoll) < from) {
+            Thread.onSpinWait();
+        }
+    }
+}

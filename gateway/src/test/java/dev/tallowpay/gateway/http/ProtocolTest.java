@@ -1,0 +1,193 @@
+package dev.tallowpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.HeldEdge;
+import dev.tallowpay.gateway.kit.Http1Wire;
+import dev.tallowpay.gateway.kit.Http2Wire;
+import dev.tallowpay.gateway.kit.Mutations;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProtocolTest {
+    private final HeldEdge edge = new HeldEdge();
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway(edge);
+
+    private static String orderOf(Answer answer) {
+        return answer.json().path("order_id").asText();
+    }
+
+    @Test
+    void pipelinedRequestsRunAndAreAnsweredInOrder() throws Exception {
+        int count = 3 * HttpLimits.PIPELINE;
+        try (Http1Wire wire = new Http1Wire(gateway.socket())) {
+            for (int i = 0; i < count; i++) {
+                wire.send(i % 2 == 0 ? Call.checkout("k" + i) : Call.of("GET", "/nowhere"));
+            }
+            for (int i = 0; i < count; i += 2) {
+                HeldEdge.Held held = edge.next();
+                assertThat(gateway.onLoop(edge::waiting)).isZero();
+                held.apply(gateway);
+
+                assertThat(orderOf(wire.read())).isEqualTo("k" + i);
+                assertThat(wire.read().status()).isEqualTo(404);
+            }
+        }
+    }
+
+    @Test
+    void streamsAreAnsweredAsTheyFinish() throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(Call.checkout("slow"));
+            wire.send(Call.checkout("quick"));
+            HeldEdge.Held slow = edge.next();
+            edge.next().apply(gateway);
+            assertThat(orderOf(wire.read())).isEqualTo("quick");
+            slow.apply(gateway);
+            assertThat(orderOf(wire.read())).isEqualTo("slow");
+        }
+    }
+
+    @Test
+    void expectContinueAndChunks() throws Exception {
+        try (Http1Wire wire = new Http1Wire(gateway.socket())) {
+            wire.write(Http1Wire.head(Call.checkout("k").set("expect", "100-continue"))
+                    .replaceAll("Content-Length: \\d+", "Transfer-Encoding: chunked"));
+            assertThat(wire.read().status()).isEqualTo(100);
+            for (char c : Call.CHECKOUT.toCharArray()) {
+                wire.write("1\r\n" + c + "\r\n");
+            }
+            wire.write("0\r\n\r\n");
+            edge.next().apply(gateway);
+
+            assertThat(wire.read().status()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void aCallerWhoHasFinishedSendingStillGetsItsAnswer() throws Exception {
+        try (Http1Wire wire = new Http1Wire(gateway.socket())) {
+            wire.send(Call.checkout("k"));
+            wire.socket.shutdownOutput();
+            edge.next().apply(gateway);
+
+            assertThat(wire.read().status()).isEqualTo(201);
+            wire.awaitClose();
+        }
+    }
+
+    @Test
+    void nothingAfterAnAmbiguousLengthIsServed() throws Exception {
+        try (Http1Wire wire = new Http1Wire(gateway.socket())) {
+            wire.write(Http1Wire.head(Call.checkout("k").add("content-length", "0")) + Call.CHECKOUT);
+            wire.send(Call.checkout("smuggled"));
+
+            assertThat(wire.read().code()).isEqualTo("malformed_request");
+            wire.awaitClose();
+            assertThat(edge.waiting()).isZero();
+        }
+    }
+
+    @Test
+    void upgradesAPostWithItsBody() throws Exception {
+        Call call = Call.checkout("k");
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + gateway.address().getPort() + call.target()))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(call.body()));
+        call.headers().forEach(header -> request.header(header.getKey(), header.getValue()));
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            for (int i = 0; i < 3; i++) {
+                var pending = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+                edge.next().apply(gateway);
+
+                HttpResponse<String> response = pending.get(30, TimeUnit.SECONDS);
+                assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+                assertThat(response.body()).contains("2598");
+            }
+        }
+    }
+
+    @Test
+    void manyCancelledStreamsDoNotCostTheConnection() throws Exception {
+        try (Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
+            for (int i = 0; i < 1_000; i++) {
+                wire.send(Call.checkout("k" + i));
+                wire.cancelLast();
+            }
+            wire.send(Call.checkout("kept"));
+            HeldEdge.Held[] cancelled = new HeldEdge.Held[1_000];
+            for (int i = 0; i < cancelled.length; i++) {
+                cancelled[i] = edge.next();
+            }
+            HeldEdge.Held kept = edge.next();
+            for (HeldEdge.Held held : cancelled) {
+                held.apply(gateway);
+            }
+            kept.apply(gateway);
+
+            assertThat(orderOf(wire.read())).isEqualTo("kept");
+            assertThat(wire.goAways).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void drainingAnswersWhatWasSentAndWhatWasOnItsWay(Protocol protocol) throws Exception {
+        try (Wire busy = protocol.over(gateway.socket());
+                Wire late = protocol.over(gateway.socket())) {
+            late.call(Call.of("GET", "/nowhere"));
+            busy.send(Call.checkout("busy"));
+            HeldEdge.Held first = edge.next();
+
+            CompletableFuture<Void> stopped = gateway.stop();
+            late.send(Call.checkout("late"));
+            edge.next().apply(gateway);
+            Answer answer = late.read();
+            assertThat(orderOf(answer)).isEqualTo("late");
+            if (late instanceof Http2Wire http2) {
+                assertThat(http2.goAways).startsWith(Integer.MAX_VALUE);
+            } else {
+                assertThat(answer.headers()).containsEntry("connection", "close");
+            }
+            late.awaitClose();
+
+            Thread.sleep(1_500);
+            assertThat(stopped).isNotDone();
+            first.apply(gateway);
+            assertThat(orderOf(busy.read())).isEqualTo("busy");
+            stopped.get(20, TimeUnit.SECONDS);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void garbledBytesCostOnlyTheirOwnConnection(Protocol protocol) throws Exception {
+        Random random = new Random(1);
+        try (TestGateway answering = new TestGateway((attempt, done) -> done.accept(TestGateway.receipt(attempt)));
+                Wire bystander = protocol.over(answering.socket())) {
+            for (int i = 0; i < 1_000; i++) {
+                try (Wire wire = protocol.over(answering.socket())) {
+                    wire.write(Mutations.of(wire.encode(Call.checkout("k")), random));
+                }
+                assertThat(orderOf(bystander.call(Call.checkout("k" + i)))).isEqualTo("k" + i);
+            }
+            answering.stop().get(20, TimeUnit.SECONDS);
+        }
+    }
+}

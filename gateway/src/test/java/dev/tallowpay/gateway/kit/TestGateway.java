@@ -1,0 +1,116 @@
+package dev.tallowpay.gateway.kit;
+
+import dev.tallowpay.domain.Receipt;
+import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.gateway.GatewayRole;
+import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.rpc.CoordinatedPolicy;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A real gateway on a real loop and socket, in front of whatever edge a test gives it. */
+public final class TestGateway implements AutoCloseable {
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private final RpcNode node;
+    private final GatewayRole role;
+    private final InetSocketAddress address;
+
+    public TestGateway(Edge edge) {
+        this(edge, HttpLimits.DEFAULT, null);
+    }
+
+    public TestGateway(Edge edge, HttpLimits limits, @Nullable SslContext tls) {
+        List<Peer> peers = new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT)));
+        for (int replica = 0; replica < Roster.REPLICAS; replica++) {
+            peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
+        }
+        node = RpcNode.start(
+                new RpcSettings(peers.getFirst(), new Roster(peers), Call.TOKEN_KEY, null, 0.1, Duration.ofNanos(500_000)),
+                new CoordinatedPolicy(),
+                WorkObserver.NONE);
+        role = onLoop(() -> GatewayRole.start(node, new GatewaySettings(ANY_PORT, Call.TOKEN_KEY, tls, limits), edge));
+        while (!onLoop(role::ready)) {
+            Thread.onSpinWait();
+        }
+        address = role.address();
+    }
+
+    /** What the tiers would say to a checkout that went through. */
+    public static Verdict receipt(Attempt attempt) {
+        Request request = (Request) attempt.request();
+        return answer(Response.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setReceipt(Receipt.newBuilder()
+                        .setOrderId(request.getKey())
+                        .setTotal(request.getCheckout().getExpectedTotal())));
+    }
+
+    public static Verdict answer(Response.Builder response) {
+        return new Verdict(Reply.Answer.of(response.build()), 0, null);
+    }
+
+    public InetSocketAddress address() {
+        return address;
+    }
+
+    public Socket socket() throws IOException {
+        return new Socket(address.getAddress(), address.getPort());
+    }
+
+    public Loop loop() {
+        return node.loop();
+    }
+
+    public <T> T onLoop(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, node.loop()).join();
+    }
+
+    /** Blocks the gateway's only thread until the result is run. */
+    public Runnable freeze() {
+        CompletableFuture<Void> frozen = new CompletableFuture<>();
+        CompletableFuture<Void> thawed = new CompletableFuture<>();
+        node.loop().execute(() -> {
+            frozen.complete(null);
+            thawed.join();
+        });
+        frozen.join();
+        return () -> thawed.complete(null);
+    }
+
+    /** Returns once draining has begun; the future completes when it has ended. */
+    public CompletableFuture<Void> stop() {
+        return onLoop(() -> {
+            CompletableFuture<Void> stopped = new CompletableFuture<>();
+            role.stop(() -> stopped.complete(null));
+            return stopped;
+        });
+    }
+
+    @Override
+    public void close() {
+        node.close();
+    }
+}

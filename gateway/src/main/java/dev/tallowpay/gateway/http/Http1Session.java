@@ -45,9 +45,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private record Received(HttpRequest head, Inbound request) {}
 
     private final Connection connection;
-    private final HttpServerCodec codec = new HttpServerCodec(new HttpDecoderConfig()
-            .setMaxInitialLineLength(HttpLimits.HEADER_BYTES)
-            .setMaxHeaderSize(HttpLimits.HEADER_BYTES), MAX_DECODED_AHEAD);
+    private final HttpServerCodec codec = new HttpServerCodec(
+            new HttpDecoderConfig()
+                    .setMaxInitialLineLength(HttpLimits.HEADER_BYTES)
+                    .setMaxHeaderSize(HttpLimits.HEADER_BYTES),
+            MAX_DECODED_AHEAD);
     private final ArrayDeque<Received> waiting = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
 

@@ -39,6 +39,7 @@ final class Http2Session extends Http2EventAdapter implements Session {
     private final Connection connection;
     private final Http2Codec codec;
     private final PropertyKey receivingKey;
+    private int lastStreamId;
     private int receiving;
     private boolean windowOpened;
     private boolean closeAnnounced;
@@ -108,12 +109,14 @@ final class Http2Session extends Http2EventAdapter implements Session {
             boolean endOfStream)
             throws Http2Exception {
         Http2Stream stream = codec.connection().stream(streamId);
-        if (stream.isTrailersReceived()) {
+        // Trailers. Netty's isTrailersReceived cannot tell: it is also true of a request without a body.
+        if (streamId <= lastStreamId) {
             if (stream.getProperty(receivingKey) != null) {
                 serve(stream, stopReceiving(stream));
             }
             return;
         }
+        lastStreamId = streamId;
         if (connection.inProgress() >= connection.all().limits().streams()) {
             throw Http2Exception.streamError(streamId, Http2Error.REFUSED_STREAM, "too many requests in progress");
         }
@@ -270,9 +273,9 @@ final class Http2Session extends Http2EventAdapter implements Session {
         }
     }
 
-    private void goAway(int lastStreamId) {
+    private void goAway(int lastServed) {
         ChannelHandlerContext context = codec.context();
-        codec.goAway(context, lastStreamId, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, context.newPromise());
+        codec.goAway(context, lastServed, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, context.newPromise());
         connection.flushSoon();
     }
 

@@ -89,8 +89,8 @@ class AttemptTest {
         assertThat(requestOf(respelled).getKey()).isEqualTo("a\"b");
         assertThat(requestOf(respelled).getFingerprint())
                 .isEqualTo(requestOf(plain).getFingerprint())
-                .isNotEqualTo(
-                        requestOf(plain.body(Call.CHECKOUT.replace(":2}", ":3}"))).getFingerprint());
+                .isNotEqualTo(requestOf(plain.body(Call.CHECKOUT.replace(":2}", ":3}")))
+                        .getFingerprint());
         assertThat(attemptOf(respelled).intention())
                 .isEqualTo(attemptOf(plain).intention())
                 .isNotEqualTo(attemptOf(plain.as("shopper:bob")).intention())

@@ -48,7 +48,11 @@ class BadRequestTest {
                 field(good.body(CHECKOUT.replace("m1", "m\\u0000")), "control characters"),
                 field(good.body(CHECKOUT.replace(item, "")), "number of items"),
                 field(good.body(CHECKOUT.replace(item, (item + ",").repeat(100) + item)), "number of items"),
-                field(Call.of("DELETE", "/v1/cart/items/m1/%ff").as("shopper:ann").key("k"), "UTF-8"),
+                field(
+                        Call.of("DELETE", "/v1/cart/items/m1/%ff")
+                                .as("shopper:ann")
+                                .key("k"),
+                        "UTF-8"),
                 field(Call.of("POST", "/v1/keys/%0a/close").as("shopper:ann"), "printable"),
                 field(Call.of("GET", "/v1/events?after=x").as("shopper:ann"), "cursor"),
                 field(Call.of("GET", "/v1/orders?limit=4294967297").as("shopper:ann"), "limit must be"),

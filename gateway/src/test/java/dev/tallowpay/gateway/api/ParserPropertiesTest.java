@@ -78,13 +78,11 @@ class ParserPropertiesTest {
         Call seed = SEEDS.get(random.nextInt(SEEDS.size()));
         Map.Entry<String, String> header =
                 seed.headers().get(random.nextInt(seed.headers().size()));
-        Call call =
-                switch (random.nextInt(3)) {
-                    case 0 -> new Call(seed.method(), damage(seed.target(), random), seed.headers(), seed.body());
-                    case 1 -> seed.set(header.getKey(), damage(header.getValue(), random));
-                    default ->
-                        new Call(seed.method(), seed.target(), seed.headers(), Mutations.of(seed.body(), random));
-                };
+        Call call = switch (random.nextInt(3)) {
+            case 0 -> new Call(seed.method(), damage(seed.target(), random), seed.headers(), seed.body());
+            case 1 -> seed.set(header.getKey(), damage(header.getValue(), random));
+            default -> new Call(seed.method(), seed.target(), seed.headers(), Mutations.of(seed.body(), random));
+        };
 
         Outbound answer = answer(call);
 

@@ -51,7 +51,8 @@ class TokenVerifierTest {
     }
 
     private static String fromLibrary(JWSAlgorithm algorithm, JWTClaimsSet claims) throws Exception {
-        SignedJWT token = new SignedJWT(new JWSHeader.Builder(algorithm).keyID("1").build(), claims);
+        SignedJWT token =
+                new SignedJWT(new JWSHeader.Builder(algorithm).keyID("1").build(), claims);
         token.sign(new MACSigner(KEY));
         return token.serialize();
     }

@@ -67,7 +67,8 @@ public final class GatewayBenchmark {
         Edge edge = (attempt, done) -> done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
         SocketFactory sockets = tls ? trusting(certificate.toPath()) : SocketFactory.getDefault();
         var serverTls = tls
-                ? SslContextBuilder.forServer(certificate, keys.resolve("key.pem").toFile())
+                ? SslContextBuilder.forServer(
+                                certificate, keys.resolve("key.pem").toFile())
                         .build()
                 : null;
         try (TestGateway gateway = new TestGateway(edge, HttpLimits.DEFAULT, serverTls);
@@ -142,7 +143,8 @@ public final class GatewayBenchmark {
     private static Call checkout(TokenMint mint) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         String key = new UUID(random.nextLong(), random.nextLong()).toString();
-        String token = mint.mint("shopper:s" + random.nextInt(2_000_000), Instant.now().plusSeconds(3_600));
+        String token =
+                mint.mint("shopper:s" + random.nextInt(2_000_000), Instant.now().plusSeconds(3_600));
         List<Map.Entry<String, String>> headers = List.of(
                 Map.entry("authorization", "Bearer " + token),
                 Map.entry("content-type", "application/json"),

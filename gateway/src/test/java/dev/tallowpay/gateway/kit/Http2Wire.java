@@ -124,7 +124,8 @@ public final class Http2Wire extends Wire {
                 }
             }
             case Http2FrameTypes.GO_AWAY -> goAways.add(ByteBuffer.wrap(payload).getInt());
-            case Http2FrameTypes.RST_STREAM -> resets.add(ByteBuffer.wrap(payload).getInt());
+            case Http2FrameTypes.RST_STREAM ->
+                resets.add(ByteBuffer.wrap(payload).getInt());
             default -> {}
         }
     }

@@ -8,8 +8,32 @@ import java.util.Random;
 /** Damages good input a little, which gets further into a parser than noise does. */
 public final class Mutations {
     private static final List<String> PIECES = List.of(
-            "\"", "\\", "%", "%f", "/", "?", "&", "=", "{", "}", "[", "]", ",", ":", ".", "-", " ", "\r\n", "\0", "0", "e9",
-            "null", "\\ud800", "\"\\udc00\":1,", "9".repeat(25), "[".repeat(2000));
+            "\"",
+            "\\",
+            "%",
+            "%f",
+            "/",
+            "?",
+            "&",
+            "=",
+            "{",
+            "}",
+            "[",
+            "]",
+            ",",
+            ":",
+            ".",
+            "-",
+            " ",
+            "\r\n",
+            "\0",
+            "0",
+            "e9",
+            "null",
+            "\\ud800",
+            "\"\\udc00\":1,",
+            "9".repeat(25),
+            "[".repeat(2000));
 
     private Mutations() {}
 

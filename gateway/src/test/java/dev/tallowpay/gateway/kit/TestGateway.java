@@ -48,7 +48,8 @@ public final class TestGateway implements AutoCloseable {
             peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
         }
         node = RpcNode.start(
-                new RpcSettings(peers.getFirst(), new Roster(peers), Call.TOKEN_KEY, null, 0.1, Duration.ofNanos(500_000)),
+                new RpcSettings(
+                        peers.getFirst(), new Roster(peers), Call.TOKEN_KEY, null, 0.1, Duration.ofNanos(500_000)),
                 new CoordinatedPolicy(),
                 WorkObserver.NONE);
         role = onLoop(() -> GatewayRole.start(node, new GatewaySettings(ANY_PORT, Call.TOKEN_KEY, tls, limits), edge));

@@ -109,6 +109,9 @@ final class WriteBack {
         long now = System.nanoTime();
         Status status = refusal.getStatus();
         boolean onlyBehind = status != null && status.getCode() == Status.Code.Incomplete;
+        if (!onlyBehind && (status == null || status.getSubCode() != Status.SubCode.NoSpace)) {
+            throw new StorageException("cannot write", refusal);
+        }
         if (!blocked) {
             LOG.log(Level.WARNING, "The database takes no writes for now: {0}", refusal.getMessage());
         }

@@ -30,6 +30,10 @@ record Folder(Path dir) {
         return dir.resolve("cluster.json");
     }
 
+    Path scrapeTargets() {
+        return dir.resolve("prometheus-targets.json");
+    }
+
     Path tokenKey() {
         return dir.resolve("token.key");
     }

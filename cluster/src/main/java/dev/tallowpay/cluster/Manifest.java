@@ -7,7 +7,7 @@ import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** Writes cluster.json, which tells other tools where the nodes are. Nothing here reads it back. */
+/** Writes the files that tell other tools where the nodes are. Nothing here reads them back. */
 final class Manifest {
     private Manifest() {}
 
@@ -34,5 +34,25 @@ final class Manifest {
             node.put("host", slot.host().name()).put("zone", slot.zone());
         }
         folder.write(folder.manifest(), root.toPrettyString() + "\n");
+        folder.write(folder.scrapeTargets(), scrapeTargets(slots).toPrettyString() + "\n");
+    }
+
+    /** In the format of Prometheus's file-based service discovery. */
+    private static ArrayNode scrapeTargets(List<Slot> slots) {
+        ArrayNode targets = JsonNodeFactory.instance.arrayNode();
+        for (Slot slot : slots) {
+            ObjectNode target = targets.addObject();
+            target.putArray("targets").add(slot.adminUrl().getAuthority());
+            ObjectNode labels = target.putObject("labels")
+                    .put("instance", slot.name())
+                    .put("tier", slot.tier().label())
+                    .put("host", slot.host().name())
+                    .put("zone", Integer.toString(slot.zone()))
+                    .put("spare", Boolean.toString(slot.spare()));
+            if (slot.tier() == Tier.STORE) {
+                labels.put("group", Integer.toString(slot.group()));
+            }
+        }
+        return targets;
     }
 }

@@ -27,9 +27,7 @@ final class Health {
         GaugeWithCallback.builder()
                 .name("tallowpay_node_ready")
                 .help("1 if this node has started and is not draining.")
-                .labelNames("tier", "node")
-                .callback(out -> out.call(
-                        ready() ? 1 : 0, node.self().tier().label(), node.self().name()))
+                .callback(out -> out.call(ready() ? 1 : 0))
                 .register(node.metrics());
     }
 

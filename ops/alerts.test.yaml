@@ -1,0 +1,38 @@
+# promtool test rules ops/alerts.test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 5s
+tests:
+  - name: a fault of 10 s with 15 s of recovery pages nobody
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment", kind="first"}', values: 0+1000x60}
+      - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0x12 1000+1000x4 5000x40}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="PaymentsFailing", alertstate="firing"}[5m])
+        eval_time: 280s
+        exp_samples: []
+
+  - name: an outage that lasts does
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_edge_attempts_total{flow="payment", kind="first"}', values: 0+1000x60}
+      - {series: 'tallowpay_edge_unanswered_total{flow="payment"}', values: 0+500x60}
+    alert_rule_test:
+      - alertname: PaymentsFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 50% of payment attempts are refused or unknown.}
+
+  - name: a group whose replicas are all dead reports no metric, and still pages
+    interval: 5s
+    input_series:
+      - {series: 'up{job="tallowpay", tier="store", group="0"}', values: 1x20}
+      - {series: 'tallowpay_store_leader{group="0"}', values: 1x20}
+      - {series: 'up{job="tallowpay", tier="store", group="1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: ShardWithoutLeader
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, group: "1"}
+            exp_annotations: {summary: Store group 1 has no leader.}

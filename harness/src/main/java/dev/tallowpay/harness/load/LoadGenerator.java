@@ -1,12 +1,22 @@
 package dev.tallowpay.harness.load;
 
+import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.harness.history.LoadLog;
+import dev.tallowpay.harness.history.LoadLog.Lag;
+import dev.tallowpay.harness.history.LoadLog.StreamInfo;
 import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.harness.load.Source.Span;
 import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongToDoubleFunction;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,23 +38,97 @@ public final class LoadGenerator implements AutoCloseable {
     public record Settings(
             Part part, int parts, HarnessClock clock, RetryRule.@Nullable Factory comparison, Consumer<String> notes) {}
 
-    private LoadGenerator() {}
+    /** A trial takes this much longer than its duration: it climbs to its rate and holds it before it measures. */
+    public static final Duration TRIAL_LEAD_IN = Duration.ofSeconds(2);
+
+    private static final int CORES_PER_LANE = 4;
+    private static final int MAX_LANES = 8;
+    private static final double TRIAL_LAG_LIMIT_MS = 20;
+
+    private final World world;
+    private final Lanes lanes;
+    private int trials;
+    private Played played;
+    private volatile Progress progress = new Progress(0, 0, 0);
+    private boolean closed;
+
+    /** What the load log says of the run. */
+    private record Played(long startAt, double durationS, double stoppedS, double loopCpuS, long attempts, Lag lag) {}
+
+    private LoadGenerator(World world) throws IOException {
+        this.world = world;
+        lanes = new Lanes(world);
+        played = new Played(world.origin(), 0, 0, 0, 0, new Lag(0, 0));
+    }
 
     public static LoadGenerator open(Target target, Workload workload, Settings settings) throws IOException {
-        java.nio.file.Files.createDirectories(settings.part().history());
-        throw new UnsupportedOperationException();
+        Require.between("the number of machines that send load", settings.parts(), 1, 256);
+        // Machines deal devices out by lane, so they must agree on the number of lanes.
+        int cores = Runtime.getRuntime().availableProcessors();
+        int lanes = settings.parts() > 1 ? MAX_LANES / 2 : Math.clamp(cores / CORES_PER_LANE, 1, MAX_LANES);
+        return new LoadGenerator(World.of(target, workload, settings, lanes));
     }
 
     /** Sets the prices, empties the accounts that start nearly empty, and makes the past checkouts. */
-    public void preload() throws IOException, InterruptedException {}
+    public void preload() throws IOException, InterruptedException {
+        Consumer<String> notes = world.settings().notes();
+        Market market = world.workload().market();
+        notes.accept("setting the prices of %,d products".formatted(market.merchants() * world.catalog().products()));
+        lanes.work(lane -> new Preload(lane).prices());
+        lanes.work(lane -> new Preload(lane).drains());
+        if (market.pastCheckouts() > 0) {
+            notes.accept("making %,d past checkouts".formatted(market.pastCheckouts() / world.settings().parts()));
+            lanes.work(lane -> new Preload(lane).pastCheckouts());
+        }
+    }
 
     /**
-     * Offers the workload's streams, scaled together to the given rate, without retries. It is
-     * recorded and audited like all traffic, but is no part of the run's figures.
+     * Offers the workload's streams as Poisson arrivals, scaled together to the given rate, without
+     * retries. It is recorded and audited like all traffic, but is no part of the run's figures.
+     *
+     * @param perSecond over all machines; the result is of this machine's share
      */
     public Trial trial(double perSecond, Duration duration) throws IOException, InterruptedException {
-        Require.positive("duration", duration);
-        throw new UnsupportedOperationException();
+        Require.positive("a trial", duration);
+        long from = System.nanoTime();
+        long start = from + TRIAL_LEAD_IN.toNanos();
+        long end = start + duration.toNanos();
+        Session session = new Session(lanes, false, start, end);
+        List<Stream> streams = world.workload().streams();
+        double weights = streams.stream().mapToDouble(LoadGenerator::weight).sum();
+        trials++;
+        for (int i = 0; i < streams.size(); i++) {
+            Rate rate = Rate.steady(perSecond * weight(streams.get(i)) / weights);
+            session.play(i, new Arrivals.Poisson(rate), new Span(from, end, start, climb(from, start)), 1 + trials);
+        }
+        watch(session, end);
+        session.stop();
+        session.drain();
+        progress = session.progress();
+        double seconds = seconds(duration.toNanos());
+        long offered = session.sum(spell -> spell.organicInSpan);
+        Histogram latency = session.merged(spell -> spell.latencyMicros);
+        return new Trial(
+                offered / seconds,
+                latency.getTotalCount() / seconds,
+                (double) latency.getTotalCount() / Math.max(1, offered),
+                latency.getValueAtPercentile(50) / 1e3,
+                latency.getValueAtPercentile(99) / 1e3,
+                lag(session).percentile99Ms() > TRIAL_LAG_LIMIT_MS);
+    }
+
+    private static double weight(Stream stream) {
+        return Math.max(Double.MIN_NORMAL, switch (stream.arrivals()) {
+            case Arrivals.Poisson poisson -> poisson.rate().perSecondAt(0);
+            case Arrivals.Bursty bursty -> bursty.rate().perSecondAt(0);
+            case Arrivals.Aligned aligned -> aligned.rate().perSecondAt(0);
+            case Arrivals.ClosedLoop loop -> loop.callers();
+        });
+    }
+
+    /** Climbs from nothing to full volume in the first half of the time. */
+    private static LongToDoubleFunction climb(long from, long until) {
+        return at -> Math.min(1, 2.0 * (at - from + 1) / Math.max(1, until - from));
     }
 
     /**
@@ -53,17 +137,113 @@ public final class LoadGenerator implements AutoCloseable {
      * @param start time zero of the run, the same on every machine
      * @param holdOn keeps the load going past the workload's duration for as long as it is true
      */
-    public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {}
+    public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
+        Workload workload = world.workload();
+        long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
+        long endAt = startAt + workload.duration().toNanos();
+        long cpuBefore = loopCpuNanos();
+        Session session = new Session(lanes, true, startAt, endAt);
+        long from = System.nanoTime();
+        for (int i = 0; i < workload.streams().size(); i++) {
+            Arrivals arrivals = workload.streams().get(i).arrivals();
+            session.play(i, arrivals, new Span(from, startAt, startAt, climb(from, startAt)), 1);
+            session.play(i, arrivals, new Span(startAt, Long.MAX_VALUE, startAt, _ -> 1), 0);
+        }
+        // One machine cannot see when another's retries have drained, so among several all wait out the patience.
+        watch(session, endAt + (world.settings().parts() > 1 ? longestPatience().toNanos() : 0));
+        while (holdOn.getAsBoolean() || session.sum(spell -> spell.openInSpan) > 0) {
+            watch(session, System.nanoTime() + 1);
+        }
+        double stoppedS = seconds(System.nanoTime() - startAt);
+        session.stop();
+        played = new Played(
+                startAt,
+                seconds(endAt - startAt),
+                stoppedS,
+                seconds(loopCpuNanos() - cpuBefore),
+                session.sum(spell -> spell.attempts),
+                lag(session));
+        session.drain();
+    }
 
-    /** Reads the final state through the public API into the history, and completes the record. */
-    public void audit() throws IOException, InterruptedException {}
+    private void watch(Session session, long until) throws IOException, InterruptedException {
+        do {
+            Thread.sleep(Session.POLL_MILLIS);
+            progress = session.progress();
+        } while (System.nanoTime() < until);
+    }
 
-    /** May be called from any thread. */
+    private Duration longestPatience() {
+        return world.workload().populations().stream()
+                .map(Population::patience)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private long loopCpuNanos() throws IOException, InterruptedException {
+        return lanes.sum(_ -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    }
+
+    private static Lag lag(Session session) throws IOException, InterruptedException {
+        Histogram lag = session.merged(spell -> spell.lagMicros);
+        return new Lag(lag.getValueAtPercentile(99) / 1e3, lag.getMaxValue() / 1e3);
+    }
+
+    /**
+     * Reads the final state through the public API into the history, and completes the record. A
+     * cluster that does not answer is no error here: the record says so, and the run cannot pass.
+     */
+    public void audit() throws IOException, InterruptedException {
+        String failure = "";
+        try {
+            FinalRead.run(lanes, world.settings());
+        } catch (IOException e) {
+            failure = String.valueOf(e.getMessage());
+        }
+        closed = true;
+        long entries = lanes.close();
+        HarnessClock clock = world.settings().clock();
+        Json.write(
+                world.settings().part().loadLog(),
+                new LoadLog(
+                        world.settings().parts(),
+                        world.workload().seed(),
+                        clock.fromMonotonic(world.origin()),
+                        clock.fromMonotonic(played.startAt()),
+                        played.durationS(),
+                        played.stoppedS(),
+                        world.devices(),
+                        world.catalog(),
+                        world.target().openingCredit(),
+                        world.workload().streams().stream().map(LoadGenerator::info).toList(),
+                        entries,
+                        world.dialer().mostOpen(),
+                        played.loopCpuS(),
+                        played.attempts(),
+                        played.lag(),
+                        failure));
+    }
+
+    private static StreamInfo info(Stream stream) {
+        Population population = stream.population();
+        boolean ours = population.client() instanceof Client.Ours;
+        return new StreamInfo(stream.name(), population.name(), ours, seconds(population.patience().toNanos()));
+    }
+
+    private static double seconds(long nanos) {
+        return nanos / 1e9;
+    }
+
+    /** Of the trial or run that is going on, or else the last one. May be called from any thread. */
     public Progress progress() {
-        close();
-        throw new UnsupportedOperationException();
+        return progress;
     }
 
     @Override
-    public void close() {}
+    public void close() throws IOException {
+        if (!closed) {
+            closed = true;
+            lanes.close();
+        }
+    }
 }

@@ -1,0 +1,88 @@
+package dev.tallowpay.harness.history;
+
+import com.google.protobuf.CodedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one event loop's entries to its files. A failure to write is thrown by {@link #close}. */
+public final class HistoryWriter implements Closeable {
+    private static final int BUFFER_BYTES = 128 * 1024;
+
+    /** The kinds of file. Price changes are apart because the checker needs them before anything else. */
+    public enum Section {
+        PRICES,
+        REQUESTS,
+        AUDIT;
+
+        String prefix() {
+            return name().toLowerCase(Locale.ROOT) + "-";
+        }
+    }
+
+    private record Output(OutputStream file, CodedOutputStream coded) {}
+
+    private final Map<Section, Output> outputs = new EnumMap<>(Section.class);
+    private long entries;
+    private @Nullable IOException failure;
+
+    public HistoryWriter(Part part, int lane) throws IOException {
+        Files.createDirectories(part.history());
+        for (Section section : Section.values()) {
+            Path path = part.history().resolve(section.prefix() + lane + ".bin");
+            OutputStream file = Files.newOutputStream(path);
+            outputs.put(section, new Output(file, CodedOutputStream.newInstance(file, BUFFER_BYTES)));
+        }
+    }
+
+    public void add(Request request) {
+        Section section = request.getKind() == Kind.PRICE_CHANGE.ordinal() ? Section.PRICES : Section.REQUESTS;
+        add(section, Entry.newBuilder().setRequest(request));
+    }
+
+    public void add(KeyState state) {
+        add(Section.AUDIT, Entry.newBuilder().setKeyState(state));
+    }
+
+    public void add(FeedPage page) {
+        add(Section.AUDIT, Entry.newBuilder().setFeedPage(page));
+    }
+
+    public void add(FinalState state) {
+        add(Section.AUDIT, Entry.newBuilder().setFinalState(state));
+    }
+
+    private void add(Section section, Entry.Builder entry) {
+        entries++;
+        try {
+            Objects.requireNonNull(outputs.get(section)).coded().writeMessageNoTag(entry.build());
+        } catch (IOException e) {
+            failure = e;
+        }
+    }
+
+    public long entries() {
+        return entries;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Output output : outputs.values()) {
+            try (OutputStream _ = output.file()) {
+                output.coded().flush();
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw new IOException("the history could not be written: " + failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Request;
+
+/**
+ * What one organic request says: on the wire, and in the history.
+ *
+ * @param bodyStart the body up to its last number, which is the record's amount; or all of a body without one
+ */
+record Ask(Kind kind, int caller, String method, String path, String bodyStart, Request.Builder record) {
+    boolean alterable() {
+        return bodyStart.endsWith(":");
+    }
+
+    /** An altered body is a different request under the same key. */
+    String body(boolean altered) {
+        return alterable() ? bodyStart + (record.getAmount() + (altered ? 1 : 0)) + "}" : bodyStart;
+    }
+
+    /** The same purchase as a new request. */
+    Ask anew() {
+        Request.Builder fresh = record.clone().clearAttempts();
+        return new Ask(kind, caller, method, path, bodyStart, fresh);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.Request;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+
+/** Words each kind of request as the public API wants it. Callers are owners, coded as in {@link Names}. */
+final class Asks {
+    private final Catalog catalog;
+    private final String skuPrefix;
+
+    Asks(Catalog catalog, int part) {
+        this.catalog = catalog;
+        skuPrefix = "p" + part + "-";
+    }
+
+    Ask checkout(int shopper, int merchant, int first, int lines, long total) {
+        String body = basket(merchant, first, lines).append(",\"expected_total\":").toString();
+        Request.Builder record = record(shopper, merchant).setProduct(first).setLines(lines);
+        return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record.setAmount(total));
+    }
+
+    /** Buys one of a product that need not be in the catalog proper. */
+    Ask checkoutOfOne(int shopper, int merchant, int product, long price) {
+        String body = "{\"merchant\":\"" + Names.id(merchant) + "\",\"items\":[{\"sku\":\"" + skuPrefix + product
+                + "\",\"quantity\":1}],\"expected_total\":";
+        return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record(shopper, merchant).setAmount(price));
+    }
+
+    Ask quote(int shopper, int merchant, int first, int lines) {
+        String body = basket(merchant, first, lines).append('}').toString();
+        return ask(Kind.QUOTE, shopper, "POST", "/v1/quotes", body, record(shopper, merchant).setProduct(first).setLines(lines));
+    }
+
+    Ask cartAdd(int shopper, int product, int quantity) {
+        int merchant = catalog.cartMerchant(shopper);
+        String body = "{\"merchant\":\"" + Names.id(merchant) + "\",\"sku\":\"" + skuPrefix + product + "\",\"quantity\":";
+        Request.Builder record = record(shopper, merchant).setProduct(product).setAmount(quantity);
+        return ask(Kind.CART_ADD, shopper, "POST", "/v1/cart/items", body, record);
+    }
+
+    Ask cartRemove(int shopper, int product) {
+        int merchant = catalog.cartMerchant(shopper);
+        String path = "/v1/cart/items/" + Names.id(merchant) + "/" + skuPrefix + product;
+        return ask(Kind.CART_REMOVE, shopper, "DELETE", path, "", record(shopper, merchant).setProduct(product));
+    }
+
+    Ask cart(int shopper) {
+        return ask(Kind.CART_READ, shopper, "GET", "/v1/cart", "", record(shopper, catalog.cartMerchant(shopper)));
+    }
+
+    Ask balance(int owner) {
+        return ask(Kind.BALANCE, owner, "GET", "/v1/account", "", record(owner, owner));
+    }
+
+    /** A page of {@link Kind#ORDERS} or {@link Kind#EVENTS}. */
+    Ask page(Kind kind, int owner, Cursor after, int size) {
+        String from = after.text().isEmpty() ? "" : "&after=" + URLEncoder.encode(after.text(), StandardCharsets.UTF_8);
+        String path = (kind == Kind.ORDERS ? "/v1/orders" : "/v1/events") + "?limit=" + size + from;
+        return ask(kind, owner, "GET", path, "", record(owner, owner).setAmount(after.sequence()));
+    }
+
+    Ask refund(int merchant, int shopper, String orderId, long amount) {
+        Request.Builder record = record(shopper, merchant).setAbout(Names.hash(orderId)).setAmount(amount);
+        return ask(Kind.REFUND, merchant, "POST", "/v1/refunds", "{\"order_id\":\"" + orderId + "\",\"amount\":", record);
+    }
+
+    Ask topUp(int operator, int shopper, long amount) {
+        String body = "{\"shopper\":\"" + Names.id(shopper) + "\",\"amount\":";
+        return ask(Kind.TOP_UP, operator, "POST", "/v1/top-ups", body, record(shopper, operator).setAmount(amount));
+    }
+
+    Ask price(int merchant, int product, long price) {
+        Request.Builder record = record(merchant, merchant).setProduct(product).setAmount(price);
+        return ask(Kind.PRICE_CHANGE, merchant, "PUT", "/v1/products/" + skuPrefix + product, "{\"price\":", record);
+    }
+
+    /** Looks up, or closes, the key of an earlier request. */
+    Ask key(Written write, boolean close) {
+        String path = "/v1/keys/" + Names.key(write.id()) + (close ? "/close" : "");
+        Request.Builder record = record(write.shopper(), write.caller()).setAbout(write.id());
+        return ask(Kind.KEY_POLL, write.caller(), close ? "POST" : "GET", path, "", record);
+    }
+
+    /** The product that a SKU names, or -1. */
+    int product(String sku) {
+        return sku.startsWith(skuPrefix) ? Names.number(sku, skuPrefix.length()) : -1;
+    }
+
+    private StringBuilder basket(int merchant, int first, int lines) {
+        StringBuilder body = new StringBuilder(64 + 32 * lines);
+        body.append("{\"merchant\":\"").append(Names.id(merchant)).append("\",\"items\":[");
+        for (int line = 0; line < lines; line++) {
+            int product = catalog.product(first, line);
+            body.append(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"").append(skuPrefix).append(product);
+            body.append("\",\"quantity\":").append(Catalog.quantity(product)).append('}');
+        }
+        return body.append(']');
+    }
+
+    private static Request.Builder record(int shopper, int counterpart) {
+        return Request.newBuilder().setShopper(shopper).setCounterpart(counterpart);
+    }
+
+    private static Ask ask(Kind kind, int caller, String method, String path, String body, Request.Builder record) {
+        return new Ask(kind, caller, method, path, body, record.setKind(kind.ordinal()));
+    }
+
+    /** A place in a list, and the sequence number of the event before it. */
+    record Cursor(String text, long sequence) {
+        static final Cursor START = new Cursor("", 0);
+    }
+
+    /** Enough of an earlier write to ask about its key. */
+    record Written(long id, int caller, int shopper) {}
+}

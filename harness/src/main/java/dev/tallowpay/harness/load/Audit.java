@@ -1,0 +1,126 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.FeedPage;
+import dev.tallowpay.harness.history.FinalState;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.load.Asks.Cursor;
+import dev.tallowpay.harness.load.Asks.Written;
+import dev.tallowpay.harness.load.Batch.Task;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One lane's share of the final read. It records what the API says, and judges nothing. */
+final class Audit {
+    private static final int PAGE = 500;
+    private static final int ORDERS_READ_ONE_IN = 32;
+
+    private final Lane lane;
+    private final Map<Integer, Cursor> merchantCursors = new HashMap<>();
+
+    /** Events read from merchants' feeds so far, and how many of them were orders. */
+    long merchantEvents;
+
+    long merchantOrders;
+
+    Audit(Lane lane) {
+        this.lane = lane;
+    }
+
+    /** Once every doubted key is closed, nothing that was sent can change the store any more. */
+    Stream<Task> keys() {
+        return Stream.concat(
+                lane.trail.toClose.stream().map(write -> key(write, true)),
+                lane.trail.toLookUp.stream().map(write -> key(write, false)));
+    }
+
+    private Task key(Written write, boolean close) {
+        return batch -> lane.trail.askAbout(write, close, batch::done, batch::fail);
+    }
+
+    /** Reads what is new in each merchant's feed. */
+    Stream<Task> merchantFeeds() {
+        return merchants()
+                .mapToObj(merchant -> batch -> feed(batch, merchant, merchantCursors.getOrDefault(merchant, Cursor.START), end -> {
+                    merchantCursors.put(merchant, end);
+                    batch.done();
+                }));
+    }
+
+    Stream<Task> finalStates() {
+        Trail trail = lane.trail;
+        BitSet shoppers = (BitSet) trail.spenders.clone();
+        shoppers.or(trail.cartEditors);
+        IntStream others = IntStream.concat(merchants(), trail.operators.stream().map(Names::operator));
+        return IntStream.concat(others, shoppers.stream().map(Names::shopper))
+                .mapToObj(owner -> batch -> finalState(batch, owner));
+    }
+
+    private IntStream merchants() {
+        int count = lane.world.catalog().merchants();
+        return IntStream.iterate(lane.turn(), n -> n < count, n -> n + lane.turns()).map(Names::merchant);
+    }
+
+    private void finalState(Batch batch, int owner) {
+        FinalState.Builder state = FinalState.newBuilder().setOwner(owner);
+        Runnable record = () -> {
+            lane.history.add(state.build());
+            batch.done();
+        };
+        Runnable orders = Catalog.scramble(owner) % ORDERS_READ_ONE_IN == 0
+                ? () -> orders(batch, state.setOrdersDigest(0), Cursor.START, record)
+                : record;
+        Runnable cart = Names.isShopper(owner) && lane.trail.cartEditors.get(Names.index(owner))
+                ? () -> batch.ask(lane.asks.cart(owner), body -> {
+                    state.setCart(body.amount);
+                    orders.run();
+                })
+                : orders;
+        feed(batch, owner, merchantCursors.getOrDefault(owner, Cursor.START), _ -> batch.ask(lane.asks.balance(owner), body -> {
+            state.setBalance(body.amount);
+            cart.run();
+        }));
+    }
+
+    private void feed(Batch batch, int owner, Cursor after, Consumer<Cursor> atEnd) {
+        batch.ask(lane.asks.page(Kind.EVENTS, owner, after, PAGE), body -> {
+            if (!body.events.isEmpty()) {
+                lane.history.add(FeedPage.newBuilder().setOwner(owner).addAllEvents(body.events).build());
+            }
+            if (!Names.isShopper(owner)) {
+                merchantEvents += body.events.size();
+                merchantOrders += body.events.stream().filter(event -> event.getKind() == Kind.CHECKOUT.ordinal()).count();
+            }
+            Cursor next = new Cursor(body.next, 0);
+            if (!body.more) {
+                atEnd.accept(next);
+            } else if (advances(batch, owner, after, next)) {
+                feed(batch, owner, next, atEnd);
+            }
+        });
+    }
+
+    private void orders(Batch batch, FinalState.Builder state, Cursor after, Runnable atEnd) {
+        batch.ask(lane.asks.page(Kind.ORDERS, state.getOwner(), after, PAGE), body -> {
+            state.setOrdersDigest(state.getOrdersDigest() + body.ordersDigest);
+            Cursor next = new Cursor(body.next, 0);
+            if (!body.more) {
+                atEnd.run();
+            } else if (advances(batch, state.getOwner(), after, next)) {
+                orders(batch, state, next, atEnd);
+            }
+        });
+    }
+
+    private static boolean advances(Batch batch, int owner, Cursor from, Cursor to) {
+        if (from.equals(to)) {
+            batch.fail("a list of " + Names.subject(owner) + " has more after cursor " + to.text() + " but does not go on");
+        }
+        return !from.equals(to);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tallowpay.harness.load;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.FeedPage.Event;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.Said;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The members of an answer's JSON that the harness reads. Those that are absent stay empty or zero. */
+final class Body {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    /** The total, amount, price, quantity added or balance; or a cart, packed. */
+    long amount;
+
+    String orderId = "";
+    String requestId = "";
+    Said state = Said.NOTHING;
+
+    /** A problem's code, or why the body could not be read. */
+    String problem = "";
+
+    String next = "";
+    boolean more;
+    final List<Event> events = new ArrayList<>();
+
+    /** The sum of the hashes of the ids on a page of orders. */
+    long ordersDigest;
+
+    Body(byte[] bytes, Ask ask, Asks asks) {
+        try (JsonParser json = JSON.createParser(bytes)) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                throw new IOException("no JSON object");
+            }
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                json.nextToken();
+                member(name, json, ask, asks);
+            }
+        } catch (IOException e) {
+            problem = "unreadable_body";
+        }
+    }
+
+    private void member(String name, JsonParser json, Ask ask, Asks asks) throws IOException {
+        switch (name) {
+            case "total", "amount", "price", "added", "balance" -> amount = json.getLongValue();
+            case "order_id" -> orderId = json.getValueAsString("");
+            case "request_id" -> requestId = json.getValueAsString("");
+            case "state" -> state = said(json.getText());
+            case "code" -> problem = json.getValueAsString("");
+            case "next" -> next = json.getValueAsString("");
+            case "more" -> more = json.getBooleanValue();
+            case "events", "orders" -> {
+                while (json.nextToken() == JsonToken.START_OBJECT) {
+                    Event event = event(json);
+                    ordersDigest += event.getOrder();
+                    if (name.equals("events")) {
+                        events.add(event);
+                    }
+                }
+            }
+            default -> {
+                if (name.equals("items") && ask.kind() == Kind.CART_READ) {
+                    amount = cart(json, Names.id(ask.record().getCounterpart()), asks);
+                } else {
+                    json.skipChildren();
+                }
+            }
+        }
+    }
+
+    /** Reads an {@code Outcome} header or a key's state. */
+    static Said said(CharSequence text) {
+        return switch (text.toString()) {
+            case "applied" -> Said.APPLIED;
+            case "not_applied" -> Said.NOT_APPLIED;
+            case "refused" -> Said.REFUSED;
+            case "unknown" -> Said.UNKNOWN;
+            case "open" -> Said.OPEN;
+            default -> Said.NOTHING;
+        };
+    }
+
+    private static Event event(JsonParser json) throws IOException {
+        Event.Builder event = Event.newBuilder().setCounterparty(Names.NOBODY);
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            json.nextToken();
+            switch (name) {
+                case "sequence" -> event.setSequence(json.getLongValue());
+                case "type" -> event.setKind(cause(json.getText()).ordinal());
+                case "change" -> event.setChange(json.getLongValue());
+                case "counterparty" -> event.setCounterparty(Names.owner(json.getText()));
+                case "order_id" -> event.setOrder(json.hasToken(JsonToken.VALUE_NULL) ? 0 : Names.hash(json.getText()));
+                default -> json.skipChildren();
+            }
+        }
+        return event.build();
+    }
+
+    private static Kind cause(String type) throws IOException {
+        return switch (type) {
+            case "order" -> Kind.CHECKOUT;
+            case "refund" -> Kind.REFUND;
+            case "top_up" -> Kind.TOP_UP;
+            default -> throw new IOException("no such type of event");
+        };
+    }
+
+    private static long cart(JsonParser json, String merchant, Asks asks) throws IOException {
+        long cart = 0;
+        while (json.nextToken() == JsonToken.START_OBJECT) {
+            boolean rightMerchant = false;
+            int product = -1;
+            int quantity = 0;
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                json.nextToken();
+                switch (name) {
+                    case "merchant" -> rightMerchant = merchant.equals(json.getText());
+                    case "sku" -> product = asks.product(json.getText());
+                    case "quantity" -> quantity = json.getIntValue();
+                    default -> json.skipChildren();
+                }
+            }
+            boolean ours = rightMerchant && product >= 0 && product < Catalog.CART_LINES && quantity >>> 15 == 0;
+            cart |= ours && Catalog.quantityInCart(cart, product) == 0
+                    ? Catalog.cartLine(product, quantity)
+                    : Catalog.ALIEN_CART;
+        }
+        return cart;
+    }
+}

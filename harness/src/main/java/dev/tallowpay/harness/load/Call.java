@@ -1,0 +1,159 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.client.Outcome;
+import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.Said;
+import dev.tallowpay.harness.load.Send.Reason;
+import dev.tallowpay.harness.load.http.Answer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One organic request, from its planned start until its caller is done with it and it is in the history. */
+final class Call extends Timers.Timer {
+    /** A send of the same key that the client's retry logic did not ask for. */
+    enum Extra {
+        NONE,
+        RACE,
+        REPLAY,
+        CONFLICT
+    }
+
+    final Lane lane;
+    final Spell spell;
+    final Ask ask;
+    final Population population;
+    final Retrying retrying;
+    final long plannedAt;
+    final String key;
+
+    /** What the attempts amount to so far. An answered read counts as applied. */
+    Said result = Said.REFUSED;
+
+    /** The first definite answer. */
+    @Nullable
+    Body answer;
+
+    /** Whether any attempt of a write ended unknown. */
+    boolean doubted;
+
+    private final Extra extra;
+    private final Consumer<Call> whenDone;
+    private boolean begun;
+    private int departures;
+
+    /** The sends under way, plus one for as long as the client may make another. */
+    private int loose = 1;
+
+    Call(Spell spell, Ask ask, Population population, Retrying retrying, Extra extra, Consumer<Call> whenDone) {
+        this.lane = spell.lane;
+        this.spell = spell;
+        this.ask = ask;
+        this.population = population;
+        this.retrying = retrying;
+        this.extra = extra;
+        this.whenDone = whenDone;
+        plannedAt = retrying.dueAt();
+        long id = lane.newRequestId();
+        key = Names.key(id);
+        ask.record().setId(id).setCounted(spell.counted).setPlannedUs(lane.world.micros(plannedAt));
+    }
+
+    /** Makes the attempt that is due. */
+    @Override
+    void fire() {
+        long now = System.nanoTime();
+        boolean first = !begun;
+        begun = true;
+        if (first) {
+            ask.record().setLagUs((now - plannedAt) / 1_000);
+            spell.began(this);
+        } else {
+            spell.stoppedWaiting(this);
+        }
+        spell.lagged(retrying.dueAt(), now);
+        if (first && extra == Extra.RACE) {
+            send(Reason.DUPLICATE, (retrying.gateway() + 1) % lane.gateways(), plannedAt, now);
+        }
+        send(Reason.CLIENT, retrying.gateway(), retrying.dueAt(), now);
+    }
+
+    private void send(Reason reason, int gateway, long planned, long now) {
+        loose++;
+        new Send(this, reason, gateway, planned).start(now);
+    }
+
+    /** Returns the number of the attempt that is leaving. */
+    int departed() {
+        spell.attempts++;
+        return ++departures;
+    }
+
+    void answered(Send send, Attempt attempt, Answer received, Body body, long now) {
+        ask.record().addAttempts(attempt);
+        Outcome outcome = Outcome.of(ask.kind().write(), received.status(), received.outcome());
+        if (outcome == Outcome.UNKNOWN) {
+            doubt();
+        } else if (outcome.settled() && answer == null) {
+            answer = body;
+            result = outcome == Outcome.APPLIED ? Said.APPLIED : Said.NOT_APPLIED;
+            spell.answered(this, send.plannedAt, now);
+        }
+        if (send.reason == Reason.CLIENT) {
+            if (outcome.settled() && (extra == Extra.REPLAY || extra == Extra.CONFLICT)) {
+                Reason reason = extra == Extra.CONFLICT && ask.alterable() ? Reason.ALTERED : Reason.DUPLICATE;
+                send(reason, lane.random.nextInt(lane.gateways()), now, now);
+            }
+            next(retrying.answered(outcome, received, now));
+        }
+        release();
+    }
+
+    void silent(Send send, Attempt attempt, long now) {
+        ask.record().addAttempts(attempt);
+        if (ask.kind().write()) {
+            doubt();
+        }
+        if (send.reason == Reason.CLIENT) {
+            next(retrying.silent(now));
+        }
+        release();
+    }
+
+    void unreachable(Send send, long now) {
+        if (send.reason == Reason.CLIENT) {
+            next(retrying.unreachable(now));
+        }
+        release();
+    }
+
+    /** Drops the retry that this call is waiting to make. */
+    void giveUp() {
+        cancel();
+        release();
+    }
+
+    private void doubt() {
+        doubted = true;
+        if (answer == null) {
+            result = Said.UNKNOWN;
+        }
+    }
+
+    private void next(boolean again) {
+        if (again && spell.startWaiting(this)) {
+            lane.timers.set(this, retrying.dueAt());
+        } else {
+            release();
+        }
+    }
+
+    private void release() {
+        if (--loose == 0) {
+            lane.history.add(ask.record().build());
+            lane.trail.follow(this);
+            whenDone.accept(this);
+            spell.ended(this);
+        }
+    }
+}

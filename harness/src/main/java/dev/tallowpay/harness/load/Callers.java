@@ -1,0 +1,97 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Said;
+import dev.tallowpay.harness.load.Asks.Written;
+import dev.tallowpay.harness.load.Call.Extra;
+import java.util.random.RandomGenerator;
+
+/** The people behind one lane's share of a stream: they begin requests, and react when one fails. */
+final class Callers {
+    private static final RetryRule NEVER = (_, _, _, _, _, _) -> RetryRule.GIVE_UP;
+    private static final long REACTION_NANOS = 1_000_000_000;
+
+    final Spell spell;
+    final Crowd crowd;
+
+    private final Lane lane;
+    private final int streamIndex;
+    private final KeyMisuse misuse;
+    private final Wants wants;
+    private final RandomGenerator random;
+
+    Callers(Spell spell, int streamIndex, RandomGenerator random) {
+        this.spell = spell;
+        this.streamIndex = streamIndex;
+        this.random = random;
+        lane = spell.lane;
+        Stream stream = lane.world.workload().streams().get(streamIndex);
+        crowd = lane.crowd(stream.population());
+        misuse = stream.keys();
+        wants = new Wants(lane, stream, random);
+    }
+
+    int anyDevice() {
+        return random.nextInt(crowd.size);
+    }
+
+    void begin(int device, long plannedAt, Runnable whenDone) {
+        if (!spell.stopped()) {
+            Ask ask = wants.next(crowd.shopper(device));
+            Extra extra = extra(random.nextDouble());
+            begin(device, ask, plannedAt, ask.kind().write() ? extra : Extra.NONE, whenDone);
+        }
+    }
+
+    private void begin(int device, Ask ask, long plannedAt, Extra extra, Runnable whenDone) {
+        ask.record().setStream(streamIndex);
+        // A trial measures what the cluster can carry, so nothing may add to the rate that it offers.
+        Retrying retrying = spell.counted
+                ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
+                : new RuledRetrying(lane, crowd.population, device, crowd.home(lane, device), plannedAt, NEVER);
+        Call call = new Call(spell, ask, crowd.population, retrying, extra, ended -> {
+            crowd.settle(device, retrying.gateway());
+            wants.learn(ended);
+            if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
+                react(foreign, device, ended);
+            }
+            whenDone.run();
+        });
+        call.fire();
+    }
+
+    private Extra extra(double draw) {
+        double twice = crowd.population.client() instanceof Client.Foreign foreign ? foreign.submitsTwiceShare() : 0;
+        double racing = misuse.racing() + twice;
+        if (draw < racing) {
+            return Extra.RACE;
+        }
+        if (draw < racing + misuse.replayed()) {
+            return Extra.REPLAY;
+        }
+        return draw < racing + misuse.replayed() + misuse.conflicting() ? Extra.CONFLICT : Extra.NONE;
+    }
+
+    /** What a person does next is a new organic request. */
+    private void react(Client.Foreign habits, int device, Call ended) {
+        Ask ask = ended.ask;
+        if (ended.result == Said.UNKNOWN && habits.pollsUnknown()) {
+            Written write = new Written(ask.record().getId(), ask.caller(), ask.record().getShopper());
+            soon(device, lane.asks.key(write, false));
+        } else if (ended.result == Said.REFUSED
+                && ask.kind() == Kind.CHECKOUT
+                && lane.random.nextDouble() < habits.paysAgainShare()) {
+            soon(device, ask.anew());
+        }
+    }
+
+    private void soon(int device, Ask ask) {
+        long at = System.nanoTime() + REACTION_NANOS + lane.random.nextLong(REACTION_NANOS);
+        Runnable begin = () -> {
+            if (!spell.stopped()) {
+                begin(device, ask, at, Extra.NONE, () -> {});
+            }
+        };
+        lane.timers.set(Timers.of(begin), at);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.Names;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The devices of one population that one lane plays, numbered from 0, and what each remembers. */
+final class Crowd {
+    private static final short NO_HOME = -1;
+
+    final Population population;
+    final int size;
+
+    private final int firstShopper;
+    private final int stride;
+    private final @Nullable RetryRule comparison;
+    private final short[] homes;
+
+    Crowd(World world, int lane, Population population, int firstShopper) {
+        int parts = world.settings().parts();
+        int turn = lane * parts + world.part();
+        this.population = population;
+        this.firstShopper = firstShopper + turn;
+        stride = world.lanes() * parts;
+        size = Math.ceilDiv(Math.max(0, population.devices() - turn), stride);
+        RetryRule.Factory rules = world.settings().comparison();
+        comparison = rules == null ? null : rules.apply(size);
+        homes = new short[population.link().sticky() ? size : 0];
+        Arrays.fill(homes, NO_HOME);
+    }
+
+    /** The share of the population's traffic that falls to this lane. */
+    double share() {
+        return (double) size / population.devices();
+    }
+
+    int shopper(int device) {
+        return Names.shopper(firstShopper + device * stride);
+    }
+
+    /** How far ahead this device's clock is. */
+    long clockOffsetNanos(int device) {
+        long most = population.link().clockOffset().toNanos();
+        return Math.floorMod(Catalog.scramble(shopper(device)), 2 * most + 1) - most;
+    }
+
+    /** The retry logic for one new request. */
+    Retrying retrying(Lane lane, int device, boolean write, long now) {
+        int home = home(lane, device);
+        return switch (population.client()) {
+            case Client.Foreign foreign -> new RuledRetrying(lane, population, device, home, now, foreign);
+            case Client.Ours _ when comparison != null -> new RuledRetrying(lane, population, device, home, now, comparison);
+            case Client.Ours ours -> new OurRetrying(lane, population, ours, write, home, now);
+        };
+    }
+
+    int home(Lane lane, int device) {
+        boolean known = homes.length > 0 && homes[device] != NO_HOME;
+        return known ? homes[device] : lane.homeGateway(lane.random.nextDouble());
+    }
+
+    /** A sticky device stays with the gateway that it tried last. */
+    void settle(int device, int gateway) {
+        if (homes.length > 0) {
+            homes[device] = (short) gateway;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.HistoryWriter;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.load.http.Gateway;
+import dev.tallowpay.harness.load.http.Outgoing;
+import dev.tallowpay.harness.load.http.Outgoing.Header;
+import dev.tallowpay.rpc.Trace;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop with its own devices, connections and history files. Lanes share nothing that
+ * changes but the prices, and everything here is touched on the lane's loop alone.
+ */
+final class Lane {
+    /** Requests that fall due within a tick leave in one write. Their latency includes the wait. */
+    private static final long TICK_MICROS = 1_000;
+
+    private static final HexFormat HEX = HexFormat.of();
+
+    /** The moment at which the requests of one tick reached the kernel; 0 until they have. */
+    static final class Flush {
+        long at;
+    }
+
+    final World world;
+    final int index;
+    final EventLoop loop;
+    final Timers timers = new Timers(System.nanoTime());
+    final HistoryWriter history;
+    final Trail trail = new Trail(this);
+    final Asks asks;
+
+    /** For choices that depend on what the cluster answers, and so cannot be the same in every run. */
+    final SplittableRandom random;
+
+    /** Completes, exceptionally, if a bug stops the lane. */
+    final CompletableFuture<Void> broken = new CompletableFuture<>();
+
+    private final List<Gateway> gateways;
+    private final List<Source> sources = new ArrayList<>();
+    private final Map<Population, Crowd> crowds = new HashMap<>();
+    private final TokenMint mint;
+    private final Instant tokenExpiry = Instant.now().plus(Duration.ofDays(7));
+    private long nextRequestId;
+    private Flush nextFlush = new Flush();
+
+    Lane(World world, int index, EventLoop loop) throws IOException {
+        this.world = world;
+        this.index = index;
+        this.loop = loop;
+        history = new HistoryWriter(world.settings().part(), index);
+        asks = new Asks(world.catalog(), world.part());
+        random = seeded(-1);
+        mint = new TokenMint(world.target().tokenKey());
+        nextRequestId = Names.firstRequestId(world.part(), index);
+        gateways = world.gateways().stream()
+                .map(address -> new Gateway(loop, world.dialer(), address))
+                .toList();
+        int firstShopper = 0;
+        for (Population population : world.workload().populations()) {
+            crowds.put(population, new Crowd(world, index, population, firstShopper));
+            firstShopper += population.devices();
+        }
+    }
+
+    void start() {
+        loop.scheduleAtFixedRate(this::tick, 0, TICK_MICROS, TimeUnit.MICROSECONDS)
+                .addListener(ticks -> broken.completeExceptionally(ticks.cause()));
+    }
+
+    private void tick() {
+        long now = System.nanoTime();
+        timers.advance(now);
+        for (Source source : sources) {
+            source.advance(now);
+        }
+        for (Gateway gateway : gateways) {
+            gateway.flush(now);
+        }
+        nextFlush.at = System.nanoTime();
+        nextFlush = new Flush();
+    }
+
+    void play(Source source) {
+        sources.add(source);
+    }
+
+    void stopPlaying() {
+        sources.clear();
+    }
+
+    Flush nextFlush() {
+        return nextFlush;
+    }
+
+    /** The same numbers for the same seed, machine, lane and purpose. */
+    SplittableRandom seeded(long purpose) {
+        long place = Names.firstRequestId(world.part(), index);
+        return new SplittableRandom(Catalog.scramble(Catalog.scramble(world.workload().seed()) + place + purpose));
+    }
+
+    Crowd crowd(Population population) {
+        return Objects.requireNonNull(crowds.get(population));
+    }
+
+    /** This lane's place among all the lanes of all machines, when things are dealt out in turn. */
+    int turn() {
+        return index * world.settings().parts() + world.part();
+    }
+
+    int turns() {
+        return world.lanes() * world.settings().parts();
+    }
+
+    long newRequestId() {
+        return nextRequestId++;
+    }
+
+    Gateway gateway(int position) {
+        return gateways.get(position);
+    }
+
+    int gateways() {
+        return gateways.size();
+    }
+
+    /**
+     * Turns a uniform fraction into a gateway. Each lane covers its own stretch of the list, so all are
+     * equally likely over all devices, while a lane's requests fill a few connections instead of dripping into all.
+     */
+    int homeGateway(double fraction) {
+        return Math.min((int) ((index + fraction) * gateways() / world.lanes()), gateways() - 1);
+    }
+
+    /** Each request carries the token of its own caller, signed afresh so that none need be kept. */
+    Outgoing request(int caller, String method, String path, String body, Trace trace) {
+        return new Outgoing(method, path, body)
+                .with(Header.AUTHORIZATION, "Bearer " + mint.mint(Names.subject(caller), tokenExpiry))
+                .with(
+                        Header.TRACEPARENT,
+                        "00-" + HEX.toHexDigits(trace.high()) + HEX.toHexDigits(trace.low()) + "-0000000000000001-00");
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.client.Intention;
+import dev.tallowpay.client.Outcome;
+import dev.tallowpay.client.Survey;
+import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.Outgoing;
+import dev.tallowpay.harness.load.http.Outgoing.Header;
+
+/** Carries out what the client library decides. There is no retry logic here. */
+final class OurRetrying implements Retrying {
+    private final Lane lane;
+    private final boolean surveys;
+    private final Intention intention;
+    private Survey survey = Survey.NONE;
+
+    OurRetrying(Lane lane, Population population, Client.Ours client, boolean write, int home, long now) {
+        this.lane = lane;
+        surveys = client.surveys();
+        intention = new Intention(
+                write,
+                lane.gateways(),
+                home,
+                now,
+                population.deadline().toNanos(),
+                population.patience().toNanos());
+    }
+
+    @Override
+    public int gateway() {
+        return intention.gateway();
+    }
+
+    @Override
+    public long dueAt() {
+        return intention.dueAt();
+    }
+
+    @Override
+    public long budgetMillis(long now) {
+        return intention.deadlineMillis(now);
+    }
+
+    @Override
+    public long timeoutNanos(long now) {
+        return intention.timeoutNanos(now);
+    }
+
+    @Override
+    public void addHeaders(Outgoing request, long now) {
+        survey = Survey.NONE;
+        request.with(Header.DEADLINE_MS, Long.toString(intention.deadlineMillis(now)))
+                .with(Header.ATTEMPT, Integer.toString(intention.number()))
+                .with(Header.PATIENCE_MS, Long.toString(intention.patienceMillis(now)))
+                .with(Header.RETRY_TICKET, intention.ticket());
+    }
+
+    @Override
+    public boolean surveys() {
+        return surveys;
+    }
+
+    @Override
+    public void overdue(long now) {
+        Survey begun = intention.survey(lane.random);
+        survey = begun;
+        for (int i = 0; i < begun.size(); i++) {
+            int witness = i;
+            lane.gateway(begun.witness(witness)).ping(() -> {
+                if (System.nanoTime() - now <= Survey.REPLY_WITHIN_NANOS) {
+                    begun.replied(witness);
+                }
+            });
+        }
+    }
+
+    @Override
+    public boolean answered(Outcome outcome, Answer answer, long now) {
+        return intention.answered(outcome, answer.retryAfterMs(), answer.ticket(), now);
+    }
+
+    @Override
+    public boolean silent(long now) {
+        return intention.silent(survey, now, lane.random);
+    }
+
+    @Override
+    public boolean unreachable(long now) {
+        return intention.unreachable(now, lane.random);
+    }
+}

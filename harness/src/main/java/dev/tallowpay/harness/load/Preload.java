@@ -1,0 +1,103 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.Said;
+import dev.tallowpay.harness.load.Batch.Task;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** One lane's share of filling the store, all of it through the public API. */
+final class Preload {
+    /** Past checkouts go to merchants of their own, whom the audit has no need to read. */
+    private static final int PAST_MERCHANTS = 1_024;
+
+    private static final long PAST_PRICE = 100;
+    private static final long PAST_CHECKOUTS_PER_SHOPPER = 50;
+    private static final int DRAINING_MERCHANTS = 64;
+    private static final long DRAIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final Population DRAINERS =
+            new Population("preload", 1, Duration.ofSeconds(60), Duration.ofSeconds(2), new Client.Ours(), Link.IDEAL);
+
+    private final Lane lane;
+    private final Catalog catalog;
+    private final Market market;
+
+    /** The price of the one product that leaves a shopper nearly empty; not positive if none is needed. */
+    private final long drainPrice;
+
+    Preload(Lane lane) {
+        this.lane = lane;
+        catalog = lane.world.catalog();
+        market = lane.world.workload().market();
+        drainPrice = market.nearlyEmptyShare() > 0 ? lane.world.target().openingCredit() - market.nearlyEmptyBalance() : 0;
+    }
+
+    Stream<Task> prices() {
+        int merchants = catalog.merchants();
+        // Merchants take turns, so that no one shard is written to alone.
+        Stream<Task> catalogProper = dealt((long) merchants * catalog.products(), n -> {
+            int merchant = (int) (n % merchants);
+            int product = (int) (n / merchants);
+            return lane.asks.price(Names.merchant(merchant), product, Catalog.firstPrice(merchant, product));
+        });
+        Stream<Task> drains = dealt(
+                drainPrice > 0 ? Math.min(merchants, DRAINING_MERCHANTS) : 0,
+                n -> lane.asks.price(Names.merchant((int) n), catalog.products(), drainPrice));
+        Stream<Task> past = dealt(
+                market.pastCheckouts() > 0 ? PAST_MERCHANTS : 0,
+                n -> lane.asks.price(Names.merchant(merchants + (int) n), 0, PAST_PRICE));
+        return Stream.concat(catalogProper, Stream.concat(drains, past));
+    }
+
+    /** These are in the history, since the audit will find their orders. */
+    Stream<Task> drains() {
+        Spell spell = new Spell(lane, false, 0, 0);
+        List<Population> populations = drainPrice > 0 ? lane.world.workload().populations() : List.of();
+        return populations.stream()
+                .map(lane::crowd)
+                .map(crowd -> IntStream.range(0, crowd.size).map(crowd::shopper))
+                .reduce(IntStream.empty(), IntStream::concat)
+                .filter(shopper -> Math.floorMod(Catalog.scramble(~shopper), 1_000_000) < market.nearlyEmptyShare() * 1e6)
+                .mapToObj(shopper -> batch -> drain(spell, shopper, batch));
+    }
+
+    private void drain(Spell spell, int shopper, Batch batch) {
+        int merchant = Names.merchant(Names.index(shopper) % Math.min(catalog.merchants(), DRAINING_MERCHANTS));
+        Ask ask = lane.asks.checkoutOfOne(shopper, merchant, catalog.products(), drainPrice);
+        RetryRule persist = (_, _, _, _, _, random) -> random.nextLong(DRAIN_RETRY_NANOS);
+        int home = lane.homeGateway(lane.random.nextDouble());
+        Retrying retrying = new RuledRetrying(lane, DRAINERS, 0, home, System.nanoTime(), persist);
+        Call call = new Call(spell, ask, DRAINERS, retrying, Call.Extra.NONE, ended -> {
+            if (ended.result == Said.APPLIED) {
+                batch.done();
+            } else {
+                batch.fail("the checkout that empties the account of " + Names.subject(shopper) + " was not applied");
+            }
+        });
+        call.fire();
+    }
+
+    Stream<Task> pastCheckouts() {
+        int parts = lane.world.settings().parts();
+        int firstShopper = lane.world.devices();
+        long shoppers = Math.clamp(market.pastCheckouts() / PAST_CHECKOUTS_PER_SHOPPER, 1, 100_000_000);
+        return dealt(market.pastCheckouts() / parts, n -> {
+            long draw = Catalog.scramble(n * parts + lane.world.part()) >>> 1;
+            int shopper = Names.shopper(firstShopper + (int) (draw % shoppers));
+            int merchant = Names.merchant(catalog.merchants() + (int) ((draw >> 40) % PAST_MERCHANTS));
+            return lane.asks.checkoutOfOne(shopper, merchant, 0, PAST_PRICE);
+        });
+    }
+
+    /** This lane's share of the machine's numbered requests. */
+    private Stream<Task> dealt(long count, LongFunction<Ask> nth) {
+        return LongStream.iterate(lane.index, n -> n < count, n -> n + lane.world.lanes())
+                .mapToObj(n -> batch -> batch.ask(nth.apply(n), _ -> batch.done()));
+    }
+}

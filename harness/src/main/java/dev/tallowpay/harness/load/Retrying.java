@@ -1,0 +1,33 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.client.Outcome;
+import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.Outgoing;
+
+/** A client's decisions for one request. The three reports return whether another attempt is due. */
+interface Retrying {
+    int gateway();
+
+    long dueAt();
+
+    /** The time that the servers are told, or must assume, an attempt sent now has. */
+    long budgetMillis(long now);
+
+    /** How long the device waits for the answer to an attempt sent now. */
+    long timeoutNanos(long now);
+
+    void addHeaders(Outgoing request, long now);
+
+    /** Whether to call {@link #overdue} when an answer is late. */
+    default boolean surveys() {
+        return false;
+    }
+
+    default void overdue(long now) {}
+
+    boolean answered(Outcome outcome, Answer answer, long now);
+
+    boolean silent(long now);
+
+    boolean unreachable(long now);
+}

@@ -1,0 +1,201 @@
+package dev.tallowpay.harness.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tallowpay.client.Survey;
+import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.FeedPage.Event;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.load.http.Answer;
+import dev.tallowpay.harness.load.http.Exchange;
+import dev.tallowpay.harness.load.http.Outgoing;
+import dev.tallowpay.harness.load.http.Outgoing.Header;
+import dev.tallowpay.policies.record.TraceStamp;
+import dev.tallowpay.rpc.Trace;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of a {@link Call}: over the device's link, onto a connection, and back into the history. */
+final class Send extends Timers.Timer implements Exchange {
+    /** Why an attempt is made. Only the client's own attempts drive its retry logic. */
+    enum Reason {
+        CLIENT,
+        DUPLICATE,
+        ALTERED
+    }
+
+    private enum Waiting {
+        TO_LEAVE,
+        UNTIL_OVERDUE,
+        UNTIL_TIMEOUT,
+        TO_ARRIVE
+    }
+
+    final Reason reason;
+    final long plannedAt;
+
+    private final Call call;
+    private final Lane lane;
+    private final int gateway;
+    private final Attempt.Builder record = Attempt.newBuilder();
+    private Waiting waiting = Waiting.TO_LEAVE;
+    private long leftAt;
+    private long timeoutAt;
+    private Runnable abandon = () -> {};
+    private Lane.@Nullable Flush flush;
+    private @Nullable Answer answer;
+
+    Send(Call call, Reason reason, int gateway, long plannedAt) {
+        this.call = call;
+        this.lane = call.lane;
+        this.reason = reason;
+        this.gateway = gateway;
+        this.plannedAt = plannedAt;
+    }
+
+    void start(long now) {
+        if (link().latency().isZero()) {
+            fire();
+        } else {
+            lane.timers.set(this, now + link().latency().toNanos());
+        }
+    }
+
+    @Override
+    void fire() {
+        switch (waiting) {
+            case TO_LEAVE -> {
+                if (call.population.client() instanceof Client.Foreign foreign && foreign.reconnects()) {
+                    lane.gateway(gateway).sendAlone(this);
+                } else {
+                    lane.gateway(gateway).send(this);
+                }
+            }
+            case UNTIL_OVERDUE -> {
+                call.retrying.overdue(System.nanoTime());
+                await(Waiting.UNTIL_TIMEOUT, timeoutAt);
+            }
+            case UNTIL_TIMEOUT -> {
+                abandon.run();
+                lost();
+            }
+            case TO_ARRIVE -> arrive(System.nanoTime());
+        }
+    }
+
+    @Override
+    public Outgoing depart(Runnable abandon) {
+        this.abandon = abandon;
+        leftAt = System.nanoTime();
+        flush = lane.nextFlush();
+        long budgetMillis = call.retrying.budgetMillis(leftAt);
+        record.setNumber(call.departed())
+                .setPlannedUs((plannedAt - call.plannedAt) / 1_000)
+                .setWaitUs((leftAt - plannedAt) / 1_000)
+                .setBudgetMs((int) budgetMillis)
+                .setGateway(gateway)
+                .setAltered(reason == Reason.ALTERED);
+        // The device's timer covers its own link both ways; this one covers only what lies between.
+        timeoutAt = leftAt + call.retrying.timeoutNanos(leftAt) - 2 * link().latency().toNanos();
+        if (reason == Reason.CLIENT && call.retrying.surveys() && leftAt + Survey.OVERDUE_NANOS < timeoutAt) {
+            await(Waiting.UNTIL_OVERDUE, leftAt + Survey.OVERDUE_NANOS);
+        } else {
+            await(Waiting.UNTIL_TIMEOUT, timeoutAt);
+        }
+        Ask ask = call.ask;
+        Outgoing request = lane.request(ask.caller(), ask.method(), ask.path(), ask.body(record.getAltered()), trace(budgetMillis))
+                .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? call.key : null)
+                .with(Header.X_REQUEST_ID, Names.attemptId(call.key, record.getNumber()));
+        if (reason == Reason.CLIENT) {
+            call.retrying.addHeaders(request, leftAt);
+        } else {
+            request.with(Header.DEADLINE_MS, Long.toString(budgetMillis));
+        }
+        return request;
+    }
+
+    private Trace trace(long budgetMillis) {
+        long id = call.ask.record().getId();
+        var clock = lane.world.settings().clock();
+        return call.ask.record().getCounted()
+                ? TraceStamp.of(clock, clock.fromMonotonic(leftAt), MILLISECONDS.toNanos(budgetMillis), id)
+                : TraceStamp.uncounted(id);
+    }
+
+    @Override
+    public void answered(Answer received) {
+        long now = ended();
+        answer = received;
+        int speed = link().readBytesPerSecond();
+        long onLink = link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
+        record.setLinkUs(onLink / 1_000);
+        if (onLink == 0) {
+            arrive(now);
+        } else {
+            await(Waiting.TO_ARRIVE, now + onLink);
+        }
+    }
+
+    @Override
+    public void lost() {
+        long now = ended();
+        call.silent(this, record.build(), now);
+    }
+
+    @Override
+    public void unreachable() {
+        cancel();
+        call.unreachable(this, System.nanoTime());
+    }
+
+    private long ended() {
+        cancel();
+        long now = System.nanoTime();
+        long flushedAt = Objects.requireNonNull(flush).at;
+        record.setTookUs((now - leftAt) / 1_000).setHeldUs(flushedAt == 0 ? 0 : (flushedAt - leftAt) / 1_000);
+        return now;
+    }
+
+    private void arrive(long now) {
+        Answer received = Objects.requireNonNull(answer);
+        record.setStatus(received.status())
+                .setOutcome(Body.said(Objects.requireNonNullElse(received.outcome(), "")))
+                .setHintMs(received.retryAfterS() > 0 ? received.retryAfterMs() : 0)
+                .setBooked(received.ticket() != null)
+                .setReplayed(received.replayed());
+        Body body = new Body(received.body(), call.ask, lane.asks);
+        record.setProblem(body.problem);
+        if (!received.saysComeBack()) {
+            note(body, received.body());
+        }
+        call.answered(this, record.build(), received, body, now);
+    }
+
+    private void note(Body body, byte[] bytes) {
+        Kind kind = call.ask.kind();
+        record.setAmount(kind == Kind.KEY_POLL ? body.state.getNumber() : body.amount);
+        if (!body.orderId.isEmpty()) {
+            record.setOrder(Names.hash(body.orderId));
+        }
+        if (kind.write()) {
+            CRC32C hash = new CRC32C();
+            hash.update(bytes);
+            record.setBodyHash((int) hash.getValue()).setDecidedBy(Names.attemptNumber(call.key, body.requestId));
+        }
+        for (Event event : body.events) {
+            record.addSequences(event.getSequence());
+        }
+    }
+
+    private void await(Waiting what, long until) {
+        waiting = what;
+        lane.timers.set(this, until);
+    }
+
+    private Link link() {
+        return call.population.link();
+    }
+}

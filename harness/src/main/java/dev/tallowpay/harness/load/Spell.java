@@ -1,0 +1,92 @@
+package dev.tallowpay.harness.load;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.HdrHistogram.Histogram;
+
+/** One lane's share of a run, a trial or the preparation: the calls that are open, and a running tally. */
+final class Spell {
+    final Lane lane;
+    final boolean counted;
+
+    /** Of calls planned within the span of interest. */
+    final Histogram latencyMicros = new Histogram(3);
+
+    /** Of attempts planned since that span began. */
+    final Histogram lagMicros = new Histogram(2);
+
+    long organic;
+    long attempts;
+    long answered;
+    long organicInSpan;
+    long openInSpan;
+    long open;
+
+    private final long spanStart;
+    private final long spanEnd;
+    private final Set<Call> waiting = new HashSet<>();
+    private boolean stopped;
+
+    Spell(Lane lane, boolean counted, long spanStart, long spanEnd) {
+        this.lane = lane;
+        this.counted = counted;
+        this.spanStart = spanStart;
+        this.spanEnd = spanEnd;
+    }
+
+    boolean stopped() {
+        return stopped;
+    }
+
+    /** No call begins or is retried from now on; attempts under way still get their answers. */
+    void stop() {
+        stopped = true;
+        lane.stopPlaying();
+        List<Call> dropped = List.copyOf(waiting);
+        waiting.clear();
+        dropped.forEach(Call::giveUp);
+    }
+
+    void began(Call call) {
+        organic++;
+        open++;
+        if (inSpan(call)) {
+            organicInSpan++;
+            openInSpan++;
+        }
+    }
+
+    void lagged(long plannedAt, long now) {
+        if (plannedAt >= spanStart) {
+            lagMicros.recordValue(Math.max(0, now - plannedAt) / 1_000);
+        }
+    }
+
+    void answered(Call call, long attemptPlannedAt, long now) {
+        answered++;
+        if (inSpan(call)) {
+            latencyMicros.recordValue(Math.max(0, now - attemptPlannedAt) / 1_000);
+        }
+    }
+
+    /** Returns whether the call may wait to retry. */
+    boolean startWaiting(Call call) {
+        return !stopped && waiting.add(call);
+    }
+
+    void stoppedWaiting(Call call) {
+        waiting.remove(call);
+    }
+
+    void ended(Call call) {
+        open--;
+        if (inSpan(call)) {
+            openInSpan--;
+        }
+    }
+
+    private boolean inSpan(Call call) {
+        return call.plannedAt >= spanStart && call.plannedAt < spanEnd;
+    }
+}

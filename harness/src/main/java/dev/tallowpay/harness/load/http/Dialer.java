@@ -1,0 +1,83 @@
+package dev.tallowpay.harness.load.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the connections of all event loops, and counts them. */
+public final class Dialer {
+    private final @Nullable SslContext http1Tls;
+    private final @Nullable SslContext http2Tls;
+    private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger mostOpen = new AtomicInteger();
+
+    /** Takes the PEM file that gateways are checked against; without one, the JDK's trust store is used. */
+    public Dialer(boolean tls, @Nullable Path trustedCertificate) throws SSLException {
+        http1Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_1_1) : null;
+        http2Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_2) : null;
+    }
+
+    private static SslContext context(@Nullable Path trustedCertificate, String protocol) throws SSLException {
+        SslContextBuilder builder = SslContextBuilder.forClient()
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        Protocol.ALPN,
+                        SelectorFailureBehavior.NO_ADVERTISE,
+                        SelectedListenerFailureBehavior.ACCEPT,
+                        protocol));
+        return (trustedCertificate == null ? builder : builder.trustManager(trustedCertificate.toFile())).build();
+    }
+
+    public int mostOpen() {
+        return mostOpen.get();
+    }
+
+    ChannelFuture dial(EventLoop loop, Address to, boolean http2, int timeoutMillis, ChannelHandler... handlers) {
+        SslContext tls = http2 ? http2Tls : http1Tls;
+        ChannelFuture dial = new Bootstrap()
+                .group(loop)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            URI url = to.url();
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), url.getPort()));
+                        }
+                        channel.pipeline().addLast(handlers);
+                    }
+                })
+                .connect(to.socket());
+        return dial.addListener(_ -> {
+            if (dial.isSuccess()) {
+                mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);
+                dial.channel().closeFuture().addListener(_ -> open.decrementAndGet());
+            }
+        });
+    }
+
+    /** A gateway's URL, resolved once and not on an event loop. */
+    public record Address(URI url, InetSocketAddress socket) {
+        public static Address of(URI url) {
+            return new Address(url, new InetSocketAddress(url.getHost(), url.getPort()));
+        }
+    }
+}

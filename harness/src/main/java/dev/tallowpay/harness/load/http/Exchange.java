@@ -1,0 +1,22 @@
+package dev.tallowpay.harness.load.http;
+
+/**
+ * One request and its fate. All calls come on the event loop, perhaps from within the call that
+ * handed the exchange to a {@link Gateway}.
+ */
+public interface Exchange {
+    /**
+     * The request is leaving now.
+     *
+     * @param abandon to be run if the caller stops waiting; nothing more is heard after that
+     */
+    Outgoing depart(Runnable abandon);
+
+    void answered(Answer answer);
+
+    /** The request left, and then its stream or connection was reset. */
+    void lost();
+
+    /** The gateway never saw the request: no connection could be made, or it was leaving and said so. */
+    void unreachable();
+}

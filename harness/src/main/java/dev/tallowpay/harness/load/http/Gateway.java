@@ -1,0 +1,150 @@
+package dev.tallowpay.harness.load.http;
+
+import dev.tallowpay.harness.load.http.Dialer.Address;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connections to one gateway.
+ *
+ * <p>Devices share these connections, but must fare as if each had its own, open already. So a request
+ * to a silent gateway is sent and times out: nobody is warned off by what happened to another device.
+ * And nobody is kept out by another's trouble: a connection that has gone quiet, and may be deep in
+ * TCP's backoff, is replaced as soon as a new one can be made.
+ */
+public final class Gateway {
+    private static final int FIRST_DIAL_MILLIS = 1_000;
+    private static final int REPLACEMENT_DIAL_MILLIS = 250;
+
+    /** A port that has just refused a connection would refuse the next device's too. */
+    private static final long REFUSAL_HOLDS_NANOS = 20_000_000;
+
+    private final EventLoop loop;
+    private final Dialer dialer;
+    private final Address address;
+    private final Http1Pool http1;
+    private final List<Http2Connection> connections = new ArrayList<>();
+    private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
+    private List<Runnable> pings = new ArrayList<>();
+    private @Nullable Http2Connection current;
+    private boolean dialing;
+    private long now = System.nanoTime();
+    private long refusedAt = now - REFUSAL_HOLDS_NANOS;
+
+    public Gateway(EventLoop loop, Dialer dialer, Address address) {
+        this.loop = loop;
+        this.dialer = dialer;
+        this.address = address;
+        this.http1 = new Http1Pool(loop, dialer, address);
+    }
+
+    /** Sends over HTTP/2, with the next {@link #flush}. */
+    public void send(Exchange exchange) {
+        Http2Connection connection = waiting.isEmpty() ? withRoom() : null;
+        if (connection != null) {
+            connection.send(exchange, now);
+        } else if (now - refusedAt < REFUSAL_HOLDS_NANOS) {
+            exchange.unreachable();
+        } else {
+            waiting.add(exchange);
+            dial();
+        }
+    }
+
+    /** Sends over HTTP/1.1, on a connection that is closed if the request fails. */
+    public void sendAlone(Exchange exchange) {
+        http1.send(exchange);
+    }
+
+    /** Runs the task if and when the gateway's process replies to a PING. */
+    public void ping(Runnable onReply) {
+        pings.add(onReply);
+    }
+
+    /** Writes what has gathered. To be called at the end of every tick. */
+    public void flush(long nanoTime) {
+        now = nanoTime;
+        if (!pings.isEmpty()) {
+            flushPings();
+        }
+        for (int i = connections.size() - 1; i >= 0; i--) {
+            if (!connections.get(i).flush(now)) {
+                connections.remove(i);
+            }
+        }
+        if (current != null && current.quiet(now)) {
+            dial();
+        }
+    }
+
+    private void flushPings() {
+        if (current != null && current.open()) {
+            current.ping(pings, now);
+            pings = new ArrayList<>();
+        } else if (now - refusedAt < REFUSAL_HOLDS_NANOS) {
+            pings.clear();
+        } else {
+            dial();
+        }
+    }
+
+    private @Nullable Http2Connection withRoom() {
+        if (current != null && current.hasRoom()) {
+            return current;
+        }
+        for (Http2Connection connection : connections) {
+            if (connection.hasRoom() && !connection.quiet(now)) {
+                current = connection;
+                return connection;
+            }
+        }
+        return null;
+    }
+
+    private void dial() {
+        if (dialing || now - refusedAt < REFUSAL_HOLDS_NANOS) {
+            return;
+        }
+        dialing = true;
+        boolean replacing = current != null && current.open();
+        Http2Connection connection = new Http2Connection(address.url());
+        ChannelFuture dial =
+                dialer.dial(loop, address, true, replacing ? REPLACEMENT_DIAL_MILLIS : FIRST_DIAL_MILLIS, connection);
+        // Netty tells a dial's listeners before it tells the connection's handlers.
+        dial.addListener(_ -> loop.execute(() -> dialed(connection, dial)));
+    }
+
+    private void dialed(Http2Connection connection, ChannelFuture dial) {
+        dialing = false;
+        if (dial.isSuccess() && connection.open()) {
+            connections.add(connection);
+            current = connection;
+            while (!waiting.isEmpty() && connection.hasRoom()) {
+                connection.send(waiting.remove(), now);
+            }
+            connection.flush(now);
+            if (!waiting.isEmpty()) {
+                dial();
+            }
+            return;
+        }
+        boolean timedOut = dial.cause() instanceof ConnectTimeoutException;
+        if (!timedOut) {
+            refusedAt = now;
+        }
+        pings.clear();
+        List<Exchange> failed = List.copyOf(waiting);
+        waiting.clear();
+        if (timedOut && current != null && current.open()) {
+            // The network drops everything. On a connection of its own, each would have been sent and lost.
+            failed.forEach(exchange -> exchange.depart(() -> {}));
+        } else {
+            failed.forEach(Exchange::unreachable);
+        }
+    }
+}

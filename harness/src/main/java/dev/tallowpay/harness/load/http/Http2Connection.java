@@ -1,0 +1,277 @@
+package dev.tallowpay.harness.load.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.collection.IntObjectHashMap;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The client's side of one HTTP/2 connection, without Netty's objects for each stream. */
+final class Http2Connection extends ByteToMessageDecoder {
+    private static final System.Logger LOG = System.getLogger(Http2Connection.class.getName());
+
+    private static final long QUIET_NANOS = 250_000_000;
+    private static final long DEAD_NANOS = 30_000_000_000L;
+
+    /**
+     * More than this, sent to a frozen gateway, might not fit its socket's buffer. The rest would wait on
+     * our side and arrive late, which no device with a connection of its own would suffer.
+     */
+    private static final int MAX_UNHEARD_BYTES = 48 * 1024;
+
+    private static final int FLUSH_BYTES = 16 * 1024;
+    private static final int MAX_BODY_BYTES = 8 * 1024;
+    private static final int STREAMS_BEFORE_SETTINGS = 1_000;
+    private static final int LAST_STREAM = Integer.MAX_VALUE - 2;
+    private static final byte[] NO_BODY = {};
+
+    private final Http2Frames frames;
+    private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(false);
+    private final Listener listener = new Listener();
+    private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
+    private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
+    private final ByteBuf out = Unpooled.buffer(1024);
+    private @Nullable Channel channel;
+    private boolean leaving;
+    private int nextStream = 1;
+    private long maxStreams = STREAMS_BEFORE_SETTINGS;
+    private long sendWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+    private int receivedBytes;
+    private int unheardBytes;
+    private long unheardSince;
+
+    Http2Connection(URI url) {
+        frames = new Http2Frames(url);
+        Http2Frames.preface(out);
+    }
+
+    boolean open() {
+        return channel != null && !leaving;
+    }
+
+    boolean hasRoom() {
+        return open()
+                && streams.size() < maxStreams
+                && sendWindow >= MAX_BODY_BYTES
+                && unheardBytes < MAX_UNHEARD_BYTES;
+    }
+
+    /** Whether something was sent a while ago, and nothing at all has come back since. */
+    boolean quiet(long now) {
+        return open() && unheardBytes > 0 && now - unheardSince > QUIET_NANOS;
+    }
+
+    void send(Exchange exchange, long now) {
+        Stream stream = new Stream(nextStream, exchange);
+        nextStream += 2;
+        leaving = nextStream >= LAST_STREAM;
+        streams.put(stream.id, stream);
+        Outgoing request = exchange.depart(stream);
+        int before = out.writerIndex();
+        frames.request(out, stream.id, request);
+        sendWindow -= request.body.length();
+        expectReply(out.writerIndex() - before, now);
+        if (out.readableBytes() >= FLUSH_BYTES) {
+            flush(now);
+        }
+    }
+
+    void ping(List<Runnable> onReply, long now) {
+        pings.add(onReply);
+        Http2Frames.ping(out, false, 0);
+        expectReply(Http2CodecUtil.FRAME_HEADER_LENGTH + Long.BYTES, now);
+    }
+
+    private void expectReply(int bytes, long now) {
+        if (unheardBytes == 0) {
+            unheardSince = now;
+        }
+        unheardBytes += bytes;
+    }
+
+    /** Writes what has gathered, and returns whether the connection is still of use. */
+    boolean flush(long now) {
+        Channel socket = channel;
+        if (socket == null) {
+            return false;
+        }
+        if (out.isReadable()) {
+            socket.writeAndFlush(
+                    socket.alloc().directBuffer(out.readableBytes()).writeBytes(out), socket.voidPromise());
+            out.clear();
+        }
+        if (streams.isEmpty() && (leaving || (quiet(now) && now - unheardSince > DEAD_NANOS))) {
+            socket.close();
+        }
+        return true;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws Http2Exception {
+        unheardBytes = 0;
+        reader.readFrame(context, in, listener);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        channel = null;
+        super.channelInactive(context);
+        reader.close();
+        List<Stream> cut = List.copyOf(streams.values());
+        streams.clear();
+        cut.forEach(stream -> stream.exchange.lost());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Resets are what faults do. Anything else is a bug at one end or the other.
+        LOG.log(cause instanceof IOException ? Level.DEBUG : Level.WARNING, "closing a connection", cause);
+        context.close();
+    }
+
+    private final class Stream implements Runnable {
+        final int id;
+        final Exchange exchange;
+
+        @Nullable
+        Http2Headers headers;
+
+        byte[] body = NO_BODY;
+
+        Stream(int id, Exchange exchange) {
+            this.id = id;
+            this.exchange = exchange;
+        }
+
+        /** Abandons the request. */
+        @Override
+        public void run() {
+            if (streams.remove(id) != null) {
+                Http2Frames.cancel(out, id);
+            }
+        }
+
+        void end() {
+            streams.remove(id);
+            if (headers == null) {
+                exchange.lost();
+            } else {
+                exchange.answered(Answer.of(Answer.number(headers.status()), headers::get, body));
+            }
+        }
+    }
+
+    private final class Listener extends Http2FrameAdapter {
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean last) {
+            Stream stream = streams.get(id);
+            if (stream != null) {
+                stream.headers = headers;
+                if (last) {
+                    stream.end();
+                }
+            }
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context,
+                int id,
+                Http2Headers headers,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean last) {
+            onHeadersRead(context, id, headers, padding, last);
+        }
+
+        @Override
+        public int onDataRead(ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last) {
+            int length = data.readableBytes();
+            receivedBytes += length + padding;
+            if (receivedBytes > Http2Frames.RECEIVE_WINDOW / 2) {
+                Http2Frames.windowUpdate(out, receivedBytes);
+                receivedBytes = 0;
+            }
+            Stream stream = streams.get(id);
+            if (stream != null) {
+                int before = stream.body.length;
+                stream.body = Arrays.copyOf(stream.body, before + length);
+                data.getBytes(data.readerIndex(), stream.body, before, length);
+                if (last) {
+                    stream.end();
+                }
+            }
+            return length + padding;
+        }
+
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext context, int id, long error) {
+            Stream stream = streams.remove(id);
+            if (stream != null) {
+                stream.exchange.lost();
+            }
+        }
+
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            Long limit = settings.maxConcurrentStreams();
+            if (limit != null) {
+                maxStreams = limit;
+            }
+            Http2Frames.settingsAck(out);
+        }
+
+        @Override
+        public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes) {
+            // A stream's own window starts larger than any body that we send.
+            if (id == 0) {
+                sendWindow += bytes;
+            }
+        }
+
+        @Override
+        public void onPingRead(ChannelHandlerContext context, long data) {
+            Http2Frames.ping(out, true, data);
+        }
+
+        @Override
+        public void onPingAckRead(ChannelHandlerContext context, long data) {
+            if (!pings.isEmpty()) {
+                pings.remove().forEach(Runnable::run);
+            }
+        }
+
+        @Override
+        public void onGoAwayRead(ChannelHandlerContext context, int lastSeen, long error, ByteBuf debug) {
+            leaving = true;
+            for (Stream stream : List.copyOf(streams.values())) {
+                if (stream.id > lastSeen) {
+                    streams.remove(stream.id);
+                    stream.exchange.unreachable();
+                }
+            }
+        }
+    }
+}

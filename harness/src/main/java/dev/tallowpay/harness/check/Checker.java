@@ -1,18 +1,175 @@
 package dev.tallowpay.harness.check;
 
+import dev.tallowpay.harness.check.Breaches.Case;
+import dev.tallowpay.harness.check.Breaches.Rule;
+import dev.tallowpay.harness.check.Report.Verdict;
+import dev.tallowpay.harness.check.Slice.Choice;
+import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.LoadLog;
+import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.policies.record.WorkLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Judges a run from its record alone. */
+/** Judges a run from its record alone: the history, the nodes' counts and the fault log. */
 public final class Checker {
-    private Checker() {}
+    /**
+     * Latency counts from the planned start, so a late generator can only make it look worse. What a lag can
+     * fake is the shape of the traffic, and that is judged in windows of a second.
+     */
+    private static final double LAG_P99_LIMIT_MS = 250;
 
-    /** Checks the parts found in the given output folders as one run. */
+    private static final double LAG_LIMIT_MS = 1_000;
+    private static final double LEAST_WARM_APPLIED_SHARE = 0.99;
+
+    private final RunRecord run;
+    private final Choice warm;
+    private final Choice warmCheckouts;
+    private final Choice all;
+    private final Breaches breaches = new Breaches();
+    private final Tally tally;
+    private final WorkLog work;
+
+    private Checker(RunRecord run) throws IOException {
+        this.run = run;
+        warm = Choice.of(0, run.warmUntilUs());
+        warmCheckouts = Choice.of(0, run.warmUntilUs(), Kind.CHECKOUT);
+        all = Choice.of(0, Faults.FOREVER);
+        List<Choice> choices = new ArrayList<>(List.of(warm, warmCheckouts, all));
+        Recovery.choices(run).forEach(choices::add);
+        run.drill().thresholds().forEach(threshold -> choices.add(Thresholds.choice(threshold, run)));
+        tally = Passes.run(run, choices, breaches);
+        work = WorkLog.read(
+                run.parts().stream().map(Part::nodes).toList(),
+                run.load().startNanos(),
+                tally.timeline.steps * Steps.BUCKETS_PER_STEP);
+    }
+
+    /**
+     * Checks the parts found in the given output folders as one run.
+     *
+     * @throws IOException also if they do not hold one whole, undamaged run
+     */
     public static Report check(List<Path> runFolders) throws IOException {
-        if (runFolders.isEmpty()) {
-            throw new IOException("no folder to check");
+        return new Checker(RunRecord.read(runFolders)).report();
+    }
+
+    private Report report() throws IOException {
+        Amplification amplification = new Amplification(run, tally.timeline, work);
+        ExpiredWork expiredWork = new ExpiredWork(run, work);
+        Recovery recovery = new Recovery(run, tally);
+        List<Case> cases = new ArrayList<>(expiredWork.cases());
+        Stream.of(Rule.values()).forEach(rule -> cases.addAll(breaches.cases(rule)));
+        Evidence evidence = new Evidence(run, cases);
+        Safety safety = new Safety(run, tally, breaches, evidence);
+
+        List<Finding> findings = new ArrayList<>(List.of(
+                safety.durableOnce(),
+                safety.refusalFinal(),
+                amplification.finding(),
+                expiredWork.finding(evidence),
+                recovery.finding(breaches, evidence)));
+        Map<String, Status> promises = new LinkedHashMap<>();
+        findings.forEach(promise -> promises.put(promise.name(), promise.status()));
+        findings.add(safety.rightAnswers());
+        if (!run.drill().expectsRefusals() && tally.slice(warmCheckouts).requests > 0) {
+            findings.add(warmCheckouts());
         }
-        throw new UnsupportedOperationException();
+        Thresholds thresholds = new Thresholds(run, tally, recovery.results);
+        run.drill().thresholds().forEach(threshold -> findings.add(thresholds.judge(threshold)));
+
+        List<String> voidCauses = voidCauses();
+        Figures figures = new Figures(run, tally.timeline, work);
+        Slice warmed = tally.slice(warm);
+        Slice whole = tally.slice(all);
+        double warmS = Math.max(warm.seconds(), Double.MIN_NORMAL);
+        return new Report(
+                verdict(findings, voidCauses),
+                voidCauses,
+                run.drill().scenario(),
+                run.drill().policy(),
+                run.load().seed(),
+                run.drill().replay(),
+                run.load().devices(),
+                (long) run.sum(LoadLog::connections),
+                run.drill().nodes(),
+                promises,
+                warmed.requests / warmS,
+                warmed.good.count() / warmS,
+                warmed.good.percentileMs(50),
+                warmed.good.percentileMs(99),
+                warmed.good.percentileMs(99.9),
+                whole.refusals.percentileMs(99),
+                figures.warmCpuS() * 1e6 / Math.max(1, warmed.requests),
+                amplification.byTier(ratios -> ratios.worst),
+                amplification.rawGateway.worst,
+                figures.backgroundCalls(),
+                (double) whole.writeAttemptsInDoubt / Math.max(1, whole.writeAttempts),
+                whole.requests,
+                whole.attempts,
+                run.most(log -> log.lag().percentile99Ms()),
+                run.sum(LoadLog::loopCpuS) * 1e6 / Math.max(1, run.sum(LoadLog::attempts)),
+                work.handledByNode(),
+                ofAllParts(DrillLog::notes),
+                recovery.results,
+                findings,
+                figures.series(amplification));
+    }
+
+    /** Recovering to 90% of next to nothing would prove nothing. */
+    private Finding warmCheckouts() {
+        Slice checkouts = tally.slice(warmCheckouts);
+        double share = (double) checkouts.applied / checkouts.requests;
+        return Finding.of(
+                "warm_checkouts",
+                share >= LEAST_WARM_APPLIED_SHARE,
+                "at least 99% of the checkouts before the first fault are applied",
+                String.format(Locale.ROOT, "%.2f%% of %,d", 100 * share, checkouts.requests),
+                List.of());
+    }
+
+    private List<String> voidCauses() {
+        List<String> causes = new ArrayList<>(ofAllParts(DrillLog::voidCauses));
+        double p99Ms = run.most(log -> log.lag().percentile99Ms());
+        double maxMs = run.most(log -> log.lag().maxMs());
+        if (p99Ms > LAG_P99_LIMIT_MS || maxMs > LAG_LIMIT_MS) {
+            causes.add(String.format(
+                    Locale.ROOT, "the generator lagged: by %.0f ms at p99, and %.0f ms at worst", p99Ms, maxMs));
+        }
+        return causes;
+    }
+
+    private List<String> ofAllParts(Function<DrillLog, List<String>> lines) {
+        return run.drills().stream().map(lines).flatMap(List::stream).toList();
+    }
+
+    private Verdict verdict(List<Finding> findings, List<String> voidCauses) {
+        // A wrong answer is wrong however the load and the faults went.
+        if (Stream.of(Rule.values()).anyMatch(rule -> breaches.count(rule) > 0)) {
+            return Verdict.FAIL;
+        }
+        if (!voidCauses.isEmpty()) {
+            return Verdict.VOID;
+        }
+        boolean passed = findings.stream()
+                .allMatch(finding ->
+                        finding.status() == Status.HELD || (finding.status() == Status.NOT_RUN && !applies(finding)));
+        return passed ? Verdict.PASS : Verdict.FAIL;
+    }
+
+    private boolean applies(Finding finding) {
+        return switch (finding.name()) {
+            case Recovery.NAME -> !run.faults().spells().isEmpty();
+            case Amplification.NAME, ExpiredWork.NAME -> run.timed();
+            default -> true;
+        };
     }
 }

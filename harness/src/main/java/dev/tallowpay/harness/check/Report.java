@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param connections the most real connections that were open at once
  * @param generatorLagP99Ms how late the generator sent requests
  * @param generatorCpuUsPerAttempt CPU time of the generator's event loops
+ * @param handledByNode live calls that each node started to handle
+ * @param notes what the harness did and saw
  */
 public record Report(
         Verdict verdict,
@@ -46,6 +48,8 @@ public record Report(
         long attempts,
         @JsonProperty("generator_lag_p99_ms") double generatorLagP99Ms,
         double generatorCpuUsPerAttempt,
+        Map<String, Long> handledByNode,
+        List<String> notes,
         List<FaultResult> faults,
         List<Finding> findings,
         Series series) {
@@ -72,7 +76,7 @@ public record Report(
      * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
      * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
      * @param refusalP99Ms from the fault's start until recovery
-     * @param timeoutShare the share of attempts in that time that got no answer
+     * @param timeoutShare the share that timed out, of the attempts of requests that began during the fault
      */
     public record FaultResult(
             String id,

@@ -32,6 +32,11 @@ public record LoadLog(
         long attempts,
         Lag lag,
         String auditFailure) {
+    /** The run's start, as the history's entries tell time. */
+    public long startUs() {
+        return (startNanos - originNanos) / 1_000;
+    }
+
     /**
      * A stream, as far as the checker needs to know it.
      *

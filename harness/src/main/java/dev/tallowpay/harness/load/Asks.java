@@ -18,7 +18,8 @@ final class Asks {
     }
 
     Ask checkout(int shopper, int merchant, int first, int lines, long total) {
-        String body = basket(merchant, first, lines).append(",\"expected_total\":").toString();
+        String body =
+                basket(merchant, first, lines).append(",\"expected_total\":").toString();
         Request.Builder record = record(shopper, merchant).setProduct(first).setLines(lines);
         return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record.setAmount(total));
     }
@@ -27,17 +28,30 @@ final class Asks {
     Ask checkoutOfOne(int shopper, int merchant, int product, long price) {
         String body = "{\"merchant\":\"" + Names.id(merchant) + "\",\"items\":[{\"sku\":\"" + skuPrefix + product
                 + "\",\"quantity\":1}],\"expected_total\":";
-        return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record(shopper, merchant).setAmount(price));
+        return ask(
+                Kind.CHECKOUT,
+                shopper,
+                "POST",
+                "/v1/checkouts",
+                body,
+                record(shopper, merchant).setAmount(price));
     }
 
     Ask quote(int shopper, int merchant, int first, int lines) {
         String body = basket(merchant, first, lines).append('}').toString();
-        return ask(Kind.QUOTE, shopper, "POST", "/v1/quotes", body, record(shopper, merchant).setProduct(first).setLines(lines));
+        return ask(
+                Kind.QUOTE,
+                shopper,
+                "POST",
+                "/v1/quotes",
+                body,
+                record(shopper, merchant).setProduct(first).setLines(lines));
     }
 
     Ask cartAdd(int shopper, int product, int quantity) {
         int merchant = catalog.cartMerchant(shopper);
-        String body = "{\"merchant\":\"" + Names.id(merchant) + "\",\"sku\":\"" + skuPrefix + product + "\",\"quantity\":";
+        String body =
+                "{\"merchant\":\"" + Names.id(merchant) + "\",\"sku\":\"" + skuPrefix + product + "\",\"quantity\":";
         Request.Builder record = record(shopper, merchant).setProduct(product).setAmount(quantity);
         return ask(Kind.CART_ADD, shopper, "POST", "/v1/cart/items", body, record);
     }
@@ -45,7 +59,13 @@ final class Asks {
     Ask cartRemove(int shopper, int product) {
         int merchant = catalog.cartMerchant(shopper);
         String path = "/v1/cart/items/" + Names.id(merchant) + "/" + skuPrefix + product;
-        return ask(Kind.CART_REMOVE, shopper, "DELETE", path, "", record(shopper, merchant).setProduct(product));
+        return ask(
+                Kind.CART_REMOVE,
+                shopper,
+                "DELETE",
+                path,
+                "",
+                record(shopper, merchant).setProduct(product));
     }
 
     Ask cart(int shopper) {
@@ -64,13 +84,21 @@ final class Asks {
     }
 
     Ask refund(int merchant, int shopper, String orderId, long amount) {
-        Request.Builder record = record(shopper, merchant).setAbout(Names.hash(orderId)).setAmount(amount);
-        return ask(Kind.REFUND, merchant, "POST", "/v1/refunds", "{\"order_id\":\"" + orderId + "\",\"amount\":", record);
+        Request.Builder record =
+                record(shopper, merchant).setAbout(Names.hash(orderId)).setAmount(amount);
+        return ask(
+                Kind.REFUND, merchant, "POST", "/v1/refunds", "{\"order_id\":\"" + orderId + "\",\"amount\":", record);
     }
 
     Ask topUp(int operator, int shopper, long amount) {
         String body = "{\"shopper\":\"" + Names.id(shopper) + "\",\"amount\":";
-        return ask(Kind.TOP_UP, operator, "POST", "/v1/top-ups", body, record(shopper, operator).setAmount(amount));
+        return ask(
+                Kind.TOP_UP,
+                operator,
+                "POST",
+                "/v1/top-ups",
+                body,
+                record(shopper, operator).setAmount(amount));
     }
 
     Ask price(int merchant, int product, long price) {
@@ -95,7 +123,9 @@ final class Asks {
         body.append("{\"merchant\":\"").append(Names.id(merchant)).append("\",\"items\":[");
         for (int line = 0; line < lines; line++) {
             int product = catalog.product(first, line);
-            body.append(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"").append(skuPrefix).append(product);
+            body.append(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"")
+                    .append(skuPrefix)
+                    .append(product);
             body.append("\",\"quantity\":").append(Catalog.quantity(product)).append('}');
         }
         return body.append(']');

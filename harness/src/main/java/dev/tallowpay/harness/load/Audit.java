@@ -46,24 +46,27 @@ final class Audit {
     /** Reads what is new in each merchant's feed. */
     Stream<Task> merchantFeeds() {
         return merchants()
-                .mapToObj(merchant -> batch -> feed(batch, merchant, merchantCursors.getOrDefault(merchant, Cursor.START), end -> {
-                    merchantCursors.put(merchant, end);
-                    batch.done();
-                }));
+                .mapToObj(merchant ->
+                        batch -> feed(batch, merchant, merchantCursors.getOrDefault(merchant, Cursor.START), end -> {
+                            merchantCursors.put(merchant, end);
+                            batch.done();
+                        }));
     }
 
     Stream<Task> finalStates() {
         Trail trail = lane.trail;
         BitSet shoppers = (BitSet) trail.spenders.clone();
         shoppers.or(trail.cartEditors);
-        IntStream others = IntStream.concat(merchants(), trail.operators.stream().map(Names::operator));
+        IntStream others =
+                IntStream.concat(merchants(), trail.operators.stream().map(Names::operator));
         return IntStream.concat(others, shoppers.stream().map(Names::shopper))
                 .mapToObj(owner -> batch -> finalState(batch, owner));
     }
 
     private IntStream merchants() {
         int count = lane.world.catalog().merchants();
-        return IntStream.iterate(lane.turn(), n -> n < count, n -> n + lane.turns()).map(Names::merchant);
+        return IntStream.iterate(lane.turn(), n -> n < count, n -> n + lane.turns())
+                .map(Names::merchant);
     }
 
     private void finalState(Batch batch, int owner) {
@@ -81,20 +84,29 @@ final class Audit {
                     orders.run();
                 })
                 : orders;
-        feed(batch, owner, merchantCursors.getOrDefault(owner, Cursor.START), _ -> batch.ask(lane.asks.balance(owner), body -> {
-            state.setBalance(body.amount);
-            cart.run();
-        }));
+        feed(
+                batch,
+                owner,
+                merchantCursors.getOrDefault(owner, Cursor.START),
+                _ -> batch.ask(lane.asks.balance(owner), body -> {
+                    state.setBalance(body.amount);
+                    cart.run();
+                }));
     }
 
     private void feed(Batch batch, int owner, Cursor after, Consumer<Cursor> atEnd) {
         batch.ask(lane.asks.page(Kind.EVENTS, owner, after, PAGE), body -> {
             if (!body.events.isEmpty()) {
-                lane.history.add(FeedPage.newBuilder().setOwner(owner).addAllEvents(body.events).build());
+                lane.history.add(FeedPage.newBuilder()
+                        .setOwner(owner)
+                        .addAllEvents(body.events)
+                        .build());
             }
             if (!Names.isShopper(owner)) {
                 merchantEvents += body.events.size();
-                merchantOrders += body.events.stream().filter(event -> event.getKind() == Kind.CHECKOUT.ordinal()).count();
+                merchantOrders += body.events.stream()
+                        .filter(event -> event.getKind() == Kind.CHECKOUT.ordinal())
+                        .count();
             }
             Cursor next = new Cursor(body.next, 0);
             if (!body.more) {
@@ -119,7 +131,8 @@ final class Audit {
 
     private static boolean advances(Batch batch, int owner, Cursor from, Cursor to) {
         if (from.equals(to)) {
-            batch.fail("a list of " + Names.subject(owner) + " has more after cursor " + to.text() + " but does not go on");
+            batch.fail("a list of " + Names.subject(owner) + " has more after cursor " + to.text()
+                    + " but does not go on");
         }
         return !from.equals(to);
     }

@@ -76,7 +76,8 @@ final class Callers {
     private void react(Client.Foreign habits, int device, Call ended) {
         Ask ask = ended.ask;
         if (ended.result == Said.UNKNOWN && habits.pollsUnknown()) {
-            Written write = new Written(ask.record().getId(), ask.caller(), ask.record().getShopper());
+            Written write =
+                    new Written(ask.record().getId(), ask.caller(), ask.record().getShopper());
             soon(device, lane.asks.key(write, false));
         } else if (ended.result == Said.REFUSED
                 && ask.kind() == Kind.CHECKOUT

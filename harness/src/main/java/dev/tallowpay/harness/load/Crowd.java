@@ -50,7 +50,8 @@ final class Crowd {
         int home = home(lane, device);
         return switch (population.client()) {
             case Client.Foreign foreign -> new RuledRetrying(lane, population, device, home, now, foreign);
-            case Client.Ours _ when comparison != null -> new RuledRetrying(lane, population, device, home, now, comparison);
+            case Client.Ours _
+            when comparison != null -> new RuledRetrying(lane, population, device, home, now, comparison);
             case Client.Ours ours -> new OurRetrying(lane, population, ours, write, home, now);
         };
     }

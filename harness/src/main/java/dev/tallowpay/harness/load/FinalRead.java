@@ -31,7 +31,8 @@ final class FinalRead {
         lanes.work(lane -> audits.get(lane.index).finalStates());
     }
 
-    private static void awaitCredits(Lanes lanes, List<Audit> audits, int parts) throws IOException, InterruptedException {
+    private static void awaitCredits(Lanes lanes, List<Audit> audits, int parts)
+            throws IOException, InterruptedException {
         long due = lanes.sum(lane -> lane.trail.appliedCheckouts);
         long lastNews = System.nanoTime();
         for (long seen = 0; ; Thread.sleep(BETWEEN_PASSES)) {

@@ -111,7 +111,8 @@ final class Lane {
     /** The same numbers for the same seed, machine, lane and purpose. */
     SplittableRandom seeded(long purpose) {
         long place = Names.firstRequestId(world.part(), index);
-        return new SplittableRandom(Catalog.scramble(Catalog.scramble(world.workload().seed()) + place + purpose));
+        return new SplittableRandom(
+                Catalog.scramble(Catalog.scramble(world.workload().seed()) + place + purpose));
     }
 
     Crowd crowd(Population population) {

@@ -40,7 +40,9 @@ final class Lanes {
 
     /** Runs each lane's tasks to the end, and returns how many there were. */
     long work(Function<Lane, Stream<Task>> tasks) throws IOException, InterruptedException {
-        return await(lane -> Batch.run(lane, tasks.apply(lane))).stream().mapToLong(Long::longValue).sum();
+        return await(lane -> Batch.run(lane, tasks.apply(lane))).stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private <T> List<T> await(Function<Lane, CompletableFuture<T>> job) throws IOException, InterruptedException {

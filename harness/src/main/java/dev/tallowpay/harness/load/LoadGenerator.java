@@ -73,11 +73,13 @@ public final class LoadGenerator implements AutoCloseable {
     public void preload() throws IOException, InterruptedException {
         Consumer<String> notes = world.settings().notes();
         Market market = world.workload().market();
-        notes.accept("setting the prices of %,d products".formatted(market.merchants() * world.catalog().products()));
+        notes.accept("setting the prices of %,d products"
+                .formatted(market.merchants() * world.catalog().products()));
         lanes.work(lane -> new Preload(lane).prices());
         lanes.work(lane -> new Preload(lane).drains());
         if (market.pastCheckouts() > 0) {
-            notes.accept("making %,d past checkouts".formatted(market.pastCheckouts() / world.settings().parts()));
+            notes.accept("making %,d past checkouts"
+                    .formatted(market.pastCheckouts() / world.settings().parts()));
             lanes.work(lane -> new Preload(lane).pastCheckouts());
         }
     }
@@ -118,12 +120,14 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     private static double weight(Stream stream) {
-        return Math.max(Double.MIN_NORMAL, switch (stream.arrivals()) {
-            case Arrivals.Poisson poisson -> poisson.rate().perSecondAt(0);
-            case Arrivals.Bursty bursty -> bursty.rate().perSecondAt(0);
-            case Arrivals.Aligned aligned -> aligned.rate().perSecondAt(0);
-            case Arrivals.ClosedLoop loop -> loop.callers();
-        });
+        return Math.max(
+                Double.MIN_NORMAL,
+                switch (stream.arrivals()) {
+                    case Arrivals.Poisson poisson -> poisson.rate().perSecondAt(0);
+                    case Arrivals.Bursty bursty -> bursty.rate().perSecondAt(0);
+                    case Arrivals.Aligned aligned -> aligned.rate().perSecondAt(0);
+                    case Arrivals.ClosedLoop loop -> loop.callers();
+                });
     }
 
     /** Climbs from nothing to full volume in the first half of the time. */
@@ -215,7 +219,9 @@ public final class LoadGenerator implements AutoCloseable {
                         world.devices(),
                         world.catalog(),
                         world.target().openingCredit(),
-                        world.workload().streams().stream().map(LoadGenerator::info).toList(),
+                        world.workload().streams().stream()
+                                .map(LoadGenerator::info)
+                                .toList(),
                         entries,
                         world.dialer().mostOpen(),
                         played.loopCpuS(),
@@ -227,7 +233,11 @@ public final class LoadGenerator implements AutoCloseable {
     private static StreamInfo info(Stream stream) {
         Population population = stream.population();
         boolean ours = population.client() instanceof Client.Ours;
-        return new StreamInfo(stream.name(), population.name(), ours, seconds(population.patience().toNanos()));
+        return new StreamInfo(
+                stream.name(),
+                population.name(),
+                ours,
+                seconds(population.patience().toNanos()));
     }
 
     private static double seconds(long nanos) {

@@ -35,7 +35,8 @@ final class Preload {
         this.lane = lane;
         catalog = lane.world.catalog();
         market = lane.world.workload().market();
-        drainPrice = market.nearlyEmptyShare() > 0 ? lane.world.target().openingCredit() - market.nearlyEmptyBalance() : 0;
+        drainPrice =
+                market.nearlyEmptyShare() > 0 ? lane.world.target().openingCredit() - market.nearlyEmptyBalance() : 0;
     }
 
     Stream<Task> prices() {
@@ -63,7 +64,8 @@ final class Preload {
                 .map(lane::crowd)
                 .map(crowd -> IntStream.range(0, crowd.size).map(crowd::shopper))
                 .reduce(IntStream.empty(), IntStream::concat)
-                .filter(shopper -> Math.floorMod(Catalog.scramble(~shopper), 1_000_000) < market.nearlyEmptyShare() * 1e6)
+                .filter(shopper ->
+                        Math.floorMod(Catalog.scramble(~shopper), 1_000_000) < market.nearlyEmptyShare() * 1e6)
                 .mapToObj(shopper -> batch -> drain(spell, shopper, batch));
     }
 

@@ -23,7 +23,8 @@ public interface RetryRule {
      * @param status the HTTP status, or 0 after a timeout or a reset
      * @param hintNanos the answer's {@code Retry-After-Ms}, or 0 without one
      */
-    long afterFailure(int device, int attempts, int status, long hintNanos, long patienceLeftNanos, RandomGenerator random);
+    long afterFailure(
+            int device, int attempts, int status, long hintNanos, long patienceLeftNanos, RandomGenerator random);
 
     /** Told of each definite answer. */
     default void afterAnswer(int device) {}

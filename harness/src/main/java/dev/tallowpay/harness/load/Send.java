@@ -99,14 +99,17 @@ final class Send extends Timers.Timer implements Exchange {
                 .setGateway(gateway)
                 .setAltered(reason == Reason.ALTERED);
         // The device's timer covers its own link both ways; this one covers only what lies between.
-        timeoutAt = leftAt + call.retrying.timeoutNanos(leftAt) - 2 * link().latency().toNanos();
+        timeoutAt = leftAt
+                + call.retrying.timeoutNanos(leftAt)
+                - 2 * link().latency().toNanos();
         if (reason == Reason.CLIENT && call.retrying.surveys() && leftAt + Survey.OVERDUE_NANOS < timeoutAt) {
             await(Waiting.UNTIL_OVERDUE, leftAt + Survey.OVERDUE_NANOS);
         } else {
             await(Waiting.UNTIL_TIMEOUT, timeoutAt);
         }
         Ask ask = call.ask;
-        Outgoing request = lane.request(ask.caller(), ask.method(), ask.path(), ask.body(record.getAltered()), trace(budgetMillis))
+        Outgoing request = lane.request(
+                        ask.caller(), ask.method(), ask.path(), ask.body(record.getAltered()), trace(budgetMillis))
                 .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? call.key : null)
                 .with(Header.X_REQUEST_ID, Names.attemptId(call.key, record.getNumber()));
         if (reason == Reason.CLIENT) {

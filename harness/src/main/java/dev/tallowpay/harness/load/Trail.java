@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.load;
 
-import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.KeyState;
+import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
@@ -66,7 +66,9 @@ final class Trail {
         } else if (kind == Kind.PRICE_CHANGE || write.id() % LOOKED_UP_ONE_IN == 0) {
             toLookUp.add(write);
         }
-        if (call.doubted && earlyCloses < MAX_EARLY_CLOSES && System.nanoTime() - lastEarlyCloseAt > EARLY_CLOSE_GAP_NANOS) {
+        if (call.doubted
+                && earlyCloses < MAX_EARLY_CLOSES
+                && System.nanoTime() - lastEarlyCloseAt > EARLY_CLOSE_GAP_NANOS) {
             lastEarlyCloseAt = System.nanoTime();
             earlyCloses++;
             askAbout(write, true, () -> earlyCloses--, _ -> earlyCloses--);
@@ -80,7 +82,8 @@ final class Trail {
                 .setShopper(write.shopper())
                 .setClosing(close)
                 .setAskedUs(lane.world.micros(System.nanoTime()));
-        Runnable record = () -> lane.history.add(state.setAnsweredUs(lane.world.micros(System.nanoTime())).build());
+        Runnable record = () -> lane.history.add(
+                state.setAnsweredUs(lane.world.micros(System.nanoTime())).build());
         Chore.start(
                 lane,
                 lane.asks.key(write, close),

@@ -63,7 +63,8 @@ final class Wants {
             case CART_READ -> asks.cart(shopper);
             case BALANCE -> asks.balance(shopper);
             case ORDERS -> asks.page(kind, merchant, Cursor.START, shape.pageSize());
-            case EVENTS -> asks.page(kind, merchant, eventCursors.getOrDefault(merchant, Cursor.START), shape.pageSize());
+            case EVENTS ->
+                asks.page(kind, merchant, eventCursors.getOrDefault(merchant, Cursor.START), shape.pageSize());
             case TOP_UP -> asks.topUp(operator(any), shopper, 1_000 + any % 9_000);
             case QUOTE -> asks.quote(shopper, merchant, product, lines);
             case PRICE_CHANGE ->
@@ -133,7 +134,9 @@ final class Wants {
                 orders.set(lane.random.nextInt(REMEMBERED_ORDERS), order);
             }
         } else if (kind == Kind.EVENTS && !answer.events.isEmpty()) {
-            eventCursors.put(record.getCounterpart(), new Cursor(answer.next, answer.events.getLast().getSequence()));
+            eventCursors.put(
+                    record.getCounterpart(),
+                    new Cursor(answer.next, answer.events.getLast().getSequence()));
         }
     }
 }

@@ -1,0 +1,152 @@
+package dev.tallowpay.harness.check;
+
+import static dev.tallowpay.harness.check.Breaches.Rule.DURABLE_ONCE;
+import static dev.tallowpay.harness.check.Breaches.Rule.HINTS;
+import static dev.tallowpay.harness.check.Breaches.Rule.REFUSAL_FINAL;
+import static dev.tallowpay.harness.check.Breaches.Rule.RIGHT_ANSWERS;
+
+import dev.tallowpay.harness.check.Breaches.Rule;
+import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.Request;
+import dev.tallowpay.harness.history.Said;
+
+/** Judges what can be judged from one request's own answers. For one thread. */
+final class AnswerCheck {
+    private static final long STALE_PRICE_US = 30_000_000;
+    private static final int KEY_CLOSED = 410;
+    private static final int KEY_REUSED = 422;
+
+    private final PriceBook prices;
+    private final Breaches breaches;
+    private boolean correct;
+
+    AnswerCheck(PriceBook prices, Breaches breaches) {
+        this.prices = prices;
+        this.breaches = breaches;
+    }
+
+    /** Returns whether every answer was correct. */
+    boolean check(Story story) {
+        correct = true;
+        for (Attempt attempt : story.request.getAttemptsList()) {
+            if (attempt.getStatus() != 0) {
+                check(story, attempt);
+            }
+        }
+        return correct;
+    }
+
+    private void check(Story story, Attempt attempt) {
+        if (!allowed(story, attempt)) {
+            breach(RIGHT_ANSWERS, "an answer that the contract does not allow for this request", story);
+        } else if (Story.saysComeBack(attempt)) {
+            if (attempt.getHintMs() == 0) {
+                breaches.add(
+                        HINTS, "a refusal without Retry-After and Retry-After-Ms", story.request.getId(), Names.NOBODY);
+            }
+        } else if (attempt.getAltered()) {
+            if (attempt.getStatus() != KEY_REUSED) {
+                breach(DURABLE_ONCE, "a used key was accepted with another body", story);
+            }
+        } else {
+            content(story, attempt);
+            if (story.kind.write() && story.answer != null) {
+                decision(story, attempt, story.answer);
+            }
+        }
+    }
+
+    private static boolean allowed(Story story, Attempt attempt) {
+        Said outcome = attempt.getOutcome();
+        Kind kind = story.kind;
+        if (!kind.write()) {
+            return Story.saysComeBack(attempt)
+                    || (attempt.getStatus() == 200 && attempt.getProblem().isEmpty());
+        }
+        boolean money = kind == Kind.CHECKOUT || kind == Kind.REFUND || kind == Kind.TOP_UP;
+        return switch (attempt.getStatus()) {
+            case 200, 201 ->
+                outcome == Said.APPLIED && attempt.getProblem().isEmpty() && money == (attempt.getStatus() == 201);
+            case 402 -> outcome == Said.NOT_APPLIED && kind == Kind.CHECKOUT;
+            case 409 ->
+                outcome == Said.NOT_APPLIED && (kind == Kind.CHECKOUT || kind == Kind.REFUND || kind == Kind.CART_ADD);
+            case KEY_CLOSED -> outcome == Said.NOT_APPLIED;
+            case KEY_REUSED -> outcome == Said.REFUSED && attempt.getAltered();
+            case 429 -> outcome == Said.REFUSED;
+            case 503, 504 -> outcome == Said.REFUSED || outcome == Said.UNKNOWN;
+            default -> false;
+        };
+    }
+
+    private void content(Story story, Attempt attempt) {
+        Request request = story.request;
+        boolean applied = attempt.getStatus() / 100 == 2;
+        switch (story.kind) {
+            case QUOTE -> priced(story, attempt, attempt.getAmount());
+            case CHECKOUT -> {
+                if (applied && attempt.getAmount() != request.getAmount()) {
+                    breach(DURABLE_ONCE, "the charge differs from the accepted total", story);
+                } else if (applied && request.getLines() > 0) {
+                    priced(story, attempt, request.getAmount());
+                } else if (attempt.getStatus() == 409
+                        && prices.leastTotal(request, story.plannedUs) == request.getAmount()
+                        && prices.mostTotal(request, story.readUs(attempt)) == request.getAmount()) {
+                    breach(RIGHT_ANSWERS, "a checkout at the right total was declined for its total", story);
+                }
+            }
+            case REFUND, TOP_UP, PRICE_CHANGE, CART_ADD -> {
+                if (applied && attempt.getAmount() != request.getAmount()) {
+                    breach(RIGHT_ANSWERS, "the answer's amount differs from the request's", story);
+                }
+            }
+            case EVENTS -> {
+                for (int i = 0; i < attempt.getSequencesCount(); i++) {
+                    if (attempt.getSequences(i) != request.getAmount() + 1 + i) {
+                        breach(RIGHT_ANSWERS, "a page of events has a gap or a repeat", story);
+                        break;
+                    }
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** A replay repeats an earlier attempt's prices, so their age counts from the request's beginning. */
+    private void priced(Story story, Attempt attempt, long total) {
+        long askedUs = story.kind.write() ? story.plannedUs : story.leftUs(attempt);
+        long least = prices.leastTotal(story.request, askedUs - STALE_PRICE_US);
+        long most = prices.mostTotal(story.request, story.readUs(attempt));
+        if (total < least || total > most) {
+            breach(RIGHT_ANSWERS, "a total of " + total + " where the prices allow " + least + " to " + most, story);
+        }
+    }
+
+    private void decision(Story story, Attempt attempt, Attempt first) {
+        if (attempt.getOutcome() != first.getOutcome()) {
+            breach(REFUSAL_FINAL, "one key was answered both applied and not_applied", story);
+        } else if (attempt.getOrder() != first.getOrder()) {
+            breach(DURABLE_ONCE, "one key made two orders", story);
+        } else if (attempt.getStatus() == KEY_CLOSED && first.getStatus() == KEY_CLOSED) {
+            return;
+        } else if (attempt.getDecidedBy() != first.getDecidedBy()) {
+            breach(DURABLE_ONCE, "one key was decided twice", story);
+        } else if (attempt.getStatus() != first.getStatus() || attempt.getBodyHash() != first.getBodyHash()) {
+            breach(RIGHT_ANSWERS, "a replay differs from the first answer", story);
+        } else if (attempt.getDecidedBy() <= 0
+                || attempt.getReplayed() == (attempt.getDecidedBy() == attempt.getNumber())) {
+            breach(RIGHT_ANSWERS, "an answer's request_id and Idempotent-Replayed do not fit its attempt", story);
+        }
+        for (Attempt other : story.request.getAttemptsList()) {
+            if (other.getNumber() == attempt.getDecidedBy() && other.getOutcome() == Said.REFUSED) {
+                breach(REFUSAL_FINAL, "an attempt that was answered refused decided its key", story);
+            }
+        }
+    }
+
+    private void breach(Rule rule, String what, Story story) {
+        correct = false;
+        breaches.add(rule, what, story.request.getId(), Names.NOBODY);
+    }
+}

@@ -1,0 +1,107 @@
+package dev.tallowpay.harness.check;
+
+import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Said;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What became of some of the counted requests, chosen by who made them and when they began. */
+final class Slice {
+    record Window(long fromUs, long toUs) {}
+
+    /** A null name, or an empty set, chooses all. */
+    record Choice(
+            List<Window> windows,
+            Set<Kind> kinds,
+            @Nullable String stream,
+            @Nullable String population) {
+        static Choice of(long fromUs, long toUs, Kind... kinds) {
+            return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null);
+        }
+
+        double seconds() {
+            return windows.stream()
+                            .mapToLong(window -> Math.max(0, window.toUs() - window.fromUs()))
+                            .sum()
+                    / 1e6;
+        }
+
+        boolean takes(Story story) {
+            for (Window window : windows) {
+                if (story.plannedUs >= window.fromUs() && story.plannedUs < window.toUs()) {
+                    return (kinds.isEmpty() || kinds.contains(story.kind))
+                            && (stream == null || stream.equals(story.stream.name()))
+                            && (population == null || population.equals(story.stream.population()));
+                }
+            }
+            return false;
+        }
+    }
+
+    final Choice choice;
+    final Latencies good = new Latencies();
+    final Latencies refusals = new Latencies();
+    final Latencies finishing = new Latencies();
+    long requests;
+    long goodAtOnce;
+    long finished;
+    long writes;
+    long applied;
+    long attempts;
+    long writeAttempts;
+    long writeAttemptsInDoubt;
+    long timeouts;
+
+    Slice(Choice choice) {
+        this.choice = choice;
+    }
+
+    void add(Story story, @Nullable Attempt goodAnswer, Faults faults) {
+        if (!choice.takes(story)) {
+            return;
+        }
+        requests++;
+        attempts += story.request.getAttemptsCount();
+        if (story.kind.write()) {
+            writes++;
+            applied += story.fate == Said.APPLIED ? 1 : 0;
+            writeAttempts += story.request.getAttemptsCount();
+        }
+        for (Attempt attempt : story.request.getAttemptsList()) {
+            writeAttemptsInDoubt += story.inDoubt(attempt) ? 1 : 0;
+            timeouts += story.timeout(attempt) ? 1 : 0;
+            if (story.refusal(attempt)) {
+                refusals.add(story.refusalLatencyUs(attempt, faults));
+            }
+        }
+        if (goodAnswer != null) {
+            long tookUs = story.endedUs(goodAnswer) - story.plannedUs;
+            good.add(Story.latencyUs(goodAnswer));
+            finishing.add(tookUs);
+            goodAtOnce += story.isFirstTry(goodAnswer) ? 1 : 0;
+            finished += tookUs <= RunRecord.micros(story.stream.patienceS()) ? 1 : 0;
+        }
+    }
+
+    void add(Slice other) {
+        good.add(other.good);
+        refusals.add(other.refusals);
+        finishing.add(other.finishing);
+        requests += other.requests;
+        goodAtOnce += other.goodAtOnce;
+        finished += other.finished;
+        writes += other.writes;
+        applied += other.applied;
+        attempts += other.attempts;
+        writeAttempts += other.writeAttempts;
+        writeAttemptsInDoubt += other.writeAttemptsInDoubt;
+        timeouts += other.timeouts;
+    }
+
+    /** Null if there is nothing to take a share of. */
+    static @Nullable Double share(long some, long all) {
+        return all == 0 ? null : (double) some / all;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tallowpay.harness.check;
+
+import dev.tallowpay.harness.check.Slice.Choice;
+import dev.tallowpay.harness.history.Attempt;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The counts that one pass over some history files gathers. Each thread has its own; they are added up. */
+final class Tally {
+    final Timeline timeline;
+    long entries;
+    long requests;
+    long acknowledgedWrites;
+    long refusedWriteAttempts;
+    long accountsAudited;
+    long keysClosed;
+    long slowestCloseUs;
+
+    private final Faults faults;
+    private final Slice[] slices;
+    private final Map<Choice, Slice> byChoice = new HashMap<>();
+
+    Tally(RunRecord run, List<Choice> choices) {
+        timeline = new Timeline(run);
+        faults = run.faults();
+        slices = choices.stream().distinct().map(Slice::new).toArray(Slice[]::new);
+        for (Slice slice : slices) {
+            byChoice.put(slice.choice, slice);
+        }
+    }
+
+    void count(Story story, boolean correct) {
+        Attempt goodAnswer = correct ? story.firstInTime() : null;
+        timeline.add(story, goodAnswer);
+        for (Slice slice : slices) {
+            slice.add(story, goodAnswer, faults);
+        }
+    }
+
+    void add(Tally other) {
+        timeline.add(other.timeline);
+        for (int i = 0; i < slices.length; i++) {
+            slices[i].add(other.slices[i]);
+        }
+        entries += other.entries;
+        requests += other.requests;
+        acknowledgedWrites += other.acknowledgedWrites;
+        refusedWriteAttempts += other.refusedWriteAttempts;
+        accountsAudited += other.accountsAudited;
+        keysClosed += other.keysClosed;
+        slowestCloseUs = Math.max(slowestCloseUs, other.slowestCloseUs);
+    }
+
+    /** The choice must be one of those that the tally was made with. */
+    Slice slice(Choice choice) {
+        return Objects.requireNonNull(byChoice.get(choice));
+    }
+}

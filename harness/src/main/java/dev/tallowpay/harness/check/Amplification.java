@@ -39,7 +39,7 @@ final class Amplification {
                 int from = wideEnough(organic, step, to) ? step : lastFrom;
                 lastFrom = from;
                 long sent = attempts.sum(from, to);
-                double base = Math.max(1, Math.max(organic.sum(from, to), leastBase * (to - from)));
+                double base = Math.max(1, Math.max((double) organic.sum(from, to), leastBase * (to - from)));
                 byStep[step] = sent / base;
                 if (byStep[step] > worst) {
                     worst = byStep[step];

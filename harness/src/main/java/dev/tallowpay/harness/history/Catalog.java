@@ -14,7 +14,7 @@ public record Catalog(int merchants, int products) {
     public static final long ALIEN_CART = -1;
 
     public static long firstPrice(int merchant, int product) {
-        return 100 + Math.floorMod(scramble((long) merchant << 32 | product), 4_900);
+        return 100L + Math.floorMod(scramble((long) merchant << 32 | product), 4_900);
     }
 
     /** The product on one line of a basket that starts with {@code first}. */
@@ -31,11 +31,11 @@ public record Catalog(int merchants, int products) {
     }
 
     public static long cartLine(int product, int quantity) {
-        return (long) quantity << 16 * product;
+        return (long) quantity << (16 * product);
     }
 
     public static int quantityInCart(long cart, int product) {
-        return (int) (cart >>> 16 * product) & 0xffff;
+        return (int) (cart >>> (16 * product)) & 0xffff;
     }
 
     /** Spreads neighbouring numbers over the whole range. */

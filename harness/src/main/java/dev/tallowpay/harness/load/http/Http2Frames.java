@@ -125,7 +125,7 @@ final class Http2Frames {
         out.writeByte(prefixMask);
         int rest = value - prefixMask;
         for (; rest >= 0x80; rest >>>= 7) {
-            out.writeByte(rest & 0x7f | 0x80);
+            out.writeByte((rest & 0x7f) | 0x80);
         }
         out.writeByte(rest);
     }

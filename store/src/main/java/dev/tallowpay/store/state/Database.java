@@ -1,26 +1,26 @@
 package dev.tallowpay.store.state;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import dev.tallowpay.store.state.WriteBuffer.Write;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.FlushOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileWriter;
 
 /**
- * One RocksDB without a write-ahead log, in two tables: {@link #heads}, which is small and rewritten all
- * the time, and {@link #history}, which is large and mostly only added to.
+ * What is on disk. RocksDB searches, checks and compacts the table files; it gets each as a whole, so its
+ * memtable and write-ahead log stay empty. One thread may add while another reads.
  */
 final class Database implements AutoCloseable {
     static {
@@ -28,98 +28,116 @@ final class Database implements AutoCloseable {
         RocksDB.loadLibrary();
     }
 
+    private final Path folder;
     private final Tuning tuning;
     private final RocksDB db;
-    private final List<ColumnFamilyHandle> families;
-    private final Table heads;
-    private final Table history;
-    private final ReadOptions filesOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
-    private final WriteOptions neverBlocking =
-            new WriteOptions().setDisableWAL(true).setNoSlowdown(true).setMemtableInsertHintPerBatch(true);
 
-    private Database(Tuning tuning, RocksDB db, List<ColumnFamilyHandle> families) {
+    private Database(Path folder, Tuning tuning, RocksDB db) {
+        this.folder = folder;
         this.tuning = tuning;
         this.db = db;
-        this.families = families;
-        this.heads = new Table(db, families.get(0));
-        this.history = new Table(db, families.get(1));
     }
 
-    static Database open(Path folder) throws IOException {
-        Tuning tuning = new Tuning();
-        List<ColumnFamilyDescriptor> descriptors = List.of(
-                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.heads()),
-                new ColumnFamilyDescriptor("history".getBytes(US_ASCII), tuning.history()));
-        List<ColumnFamilyHandle> families = new ArrayList<>();
+    static Database open(Path folder, MemoryBudget memory) throws IOException {
+        Tuning tuning = new Tuning(memory);
         try {
-            return new Database(
-                    tuning, RocksDB.open(tuning.database(), folder.toString(), descriptors, families), families);
+            return new Database(folder, tuning, RocksDB.open(tuning.options(), folder.toString()));
         } catch (RocksDBException e) {
             tuning.close();
             throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
         }
     }
 
-    Table heads() {
-        return heads;
-    }
-
-    Table history() {
-        return history;
-    }
-
-    long pendingBytes() {
-        return heads.pendingBytes() + history.pendingBytes();
-    }
-
-    /** Hands both tables' pending changes to RocksDB at once. If it will not take them now, they stay pending. */
-    void writePending() throws RocksDBException {
-        try (WriteBatch batch = new WriteBatch()) {
-            heads.copyPendingTo(batch);
-            history.copyPendingTo(batch);
-            db.write(neverBlocking, batch);
-        }
-        heads.clearPending();
-        history.clearPending();
-    }
-
-    /** A head as it would be found after a crash. */
-    byte @Nullable [] durableHead(byte[] key) {
+    byte @Nullable [] get(byte[] key) {
         try {
-            return db.get(families.getFirst(), filesOnly, key);
+            return db.get(key);
         } catch (RocksDBException e) {
             throw new StorageException("cannot read", e);
         }
     }
 
-    void flush(boolean wait) throws RocksDBException {
-        try (FlushOptions options = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
-            db.flush(options, families);
-        }
-    }
-
-    /** Flushes, then links or copies every live file into a new folder. */
-    void checkpoint(Path folder) throws RocksDBException {
-        try (Checkpoint checkpoint = Checkpoint.create(db)) {
-            checkpoint.createCheckpoint(folder.toString());
-        }
-    }
-
-    /** One of RocksDB's numeric properties, summed over both tables. */
-    long property(String name) {
-        try {
-            return db.getAggregatedLongProperty(name);
+    /** Returns false if the visitor stopped it. */
+    boolean scan(byte[] from, byte[] until, Visitor visitor) {
+        try (Slice bound = new Slice(until);
+                ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+                RocksIterator rows = db.newIterator(options)) {
+            for (rows.seek(from); rows.isValid(); rows.next()) {
+                if (!visitor.visit(rows.key(), rows.value())) {
+                    return false;
+                }
+            }
+            rows.status(); // A failed read looks like the end until asked.
+            return true;
         } catch (RocksDBException e) {
-            throw new StorageException("cannot read " + name, e);
+            throw new StorageException("cannot scan", e);
         }
+    }
+
+    /** Adds all of the writes or none, durably. After a failure it is safe to try the same ones again. */
+    void add(WriteBuffer writes) throws IOException {
+        Path file = folder.resolve("flush.partial");
+        // After a crash this name may be a second link to a live file, which must not be written over.
+        Files.deleteIfExists(file);
+        try (IngestExternalFileOptions options =
+                new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+            writeSorted(writes, file);
+            readBack(file);
+            db.ingestExternalFile(List.of(file.toString()), options);
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Links or copies every live file into a new folder. */
+    void checkpoint(Path target) throws IOException {
+        try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(target.toString());
+        } catch (RocksDBException e) {
+            throw new IOException("cannot write a checkpoint to " + target + ": " + e.getMessage(), e);
+        }
+    }
+
+    long sizeBytes() {
+        try {
+            return db.getLongProperty("rocksdb.live-sst-files-size");
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read the size", e);
+        }
+    }
+
+    long freeBytes() {
+        return folder.toFile().getUsableSpace();
     }
 
     @Override
     public void close() {
-        families.forEach(ColumnFamilyHandle::close);
         db.close();
-        filesOnly.close();
-        neverBlocking.close();
         tuning.close();
+    }
+
+    /** The writer drops its file from the page cache, where the newest data is wanted most. This brings it back. */
+    private void readBack(Path file) throws RocksDBException {
+        try (SstFileReader reader = new SstFileReader(tuning.options())) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+        }
+    }
+
+    private void writeSorted(WriteBuffer writes, Path file) throws RocksDBException {
+        try (EnvOptions environment = new EnvOptions();
+                SstFileWriter writer = new SstFileWriter(environment, tuning.options())) {
+            writer.open(file.toString());
+            for (int bucket = 0; bucket < StorageKeys.BUCKETS; bucket++) {
+                for (Map.Entry<byte[], Write> write : writes.sorted(bucket).entrySet()) {
+                    byte[] value = write.getValue().value();
+                    if (value == null) {
+                        writer.delete(write.getKey());
+                    } else {
+                        writer.put(write.getKey(), value);
+                    }
+                }
+            }
+            writer.finish();
+        }
     }
 }

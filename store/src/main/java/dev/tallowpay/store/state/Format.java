@@ -11,8 +11,8 @@ final class Format {
     private Format() {}
 
     /** The database's shard record, or the first one if it is new. */
-    static ShardRecord check(Database database, ShardId id) throws IOException {
-        byte[] stored = database.heads().get(StorageKeys.SHARD);
+    static ShardRecord check(Table table, ShardId id) throws IOException {
+        byte[] stored = table.get(StorageKeys.SHARD);
         if (stored == null) {
             return ShardRecord.newBuilder()
                     .setFormat(VERSION)

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * comes round it overwrites the oldest. The index may forget a cell, but never has two for one key.
  */
 final class HeadCache {
-    private static final int SEGMENT_BYTES = 1 << 18;
+
     private static final int WAYS = 8;
 
-    /** Cells are multiples of this, which leaves a value room to grow. */
-    private static final int GRAIN = 128;
+    /** Cells are multiples of this. It fits a typical head at its fullest, so few ever need a second cell. */
+    private static final int GRAIN = 400;
+
+    private static final int SEGMENT_BYTES = 512 * GRAIN;
 
     /** A cell begins with three shorts: its own size, the key's length and the value's. */
     private static final int HEADER = 3 * Short.BYTES;
@@ -38,7 +40,7 @@ final class HeadCache {
     HeadCache(long budgetBytes) {
         segments = new ByteBuffer[(int) Math.max(1, budgetBytes / SEGMENT_BYTES)];
         ringBytes = (long) segments.length * SEGMENT_BYTES;
-        index = new long[(int) (ringBytes / GRAIN)];
+        index = new long[(int) (2 * ringBytes / GRAIN)];
         nextAddress = 2 * ringBytes;
     }
 

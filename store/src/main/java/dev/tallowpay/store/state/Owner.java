@@ -25,7 +25,7 @@ final class Owner {
 
     private static final int PACKED_ROWS_BYTES = 1024;
 
-    private final Table history;
+    private final Table table;
     private final String name;
     private final byte[] key;
     private final HeadRecord stored;
@@ -39,8 +39,8 @@ final class Owner {
 
     private boolean changed;
 
-    Owner(Table history, String name, byte[] key, HeadRecord stored) {
-        this.history = history;
+    Owner(Table table, String name, byte[] key, HeadRecord stored) {
+        this.table = table;
         this.name = name;
         this.key = key;
         this.stored = stored;
@@ -106,7 +106,7 @@ final class Owner {
         if (rows instanceof PackedRows packed) {
             changed = true;
             if (packed.sizeBytes() > PACKED_ROWS_BYTES) {
-                rows = new SeparateRows(history, key);
+                rows = new SeparateRows(table, key);
                 packed.copyTo(rows);
             }
         }
@@ -153,12 +153,12 @@ final class Owner {
 
     private Rows rows() {
         if (rows == null) {
-            rows = stored.getRowsMovedOut() ? new SeparateRows(history, key) : new PackedRows(stored.getRows());
+            rows = stored.getRowsMovedOut() ? new SeparateRows(table, key) : new PackedRows(stored.getRows());
         }
         return rows;
     }
 
     private void addFeed(FeedRecord record) {
-        feeds.add(new Feed(history, StorageKeys.feed(key, feeds.size()), CHUNK_BYTES, record));
+        feeds.add(new Feed(table, StorageKeys.feed(key, feeds.size()), CHUNK_BYTES, record));
     }
 }

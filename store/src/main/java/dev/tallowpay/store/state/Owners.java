@@ -10,14 +10,17 @@ import java.util.Objects;
  * owner is parsed and written once for many commands.
  */
 final class Owners {
+    /** Few enough that they die young, and are still in the processor's cache when saved. */
+    private static final int MANY = 256;
+
     private static final byte[] NO_HEAD = {};
 
-    private final Database database;
+    private final Table table;
     private final HeadCache cache;
     private final Map<String, Owner> touched = new HashMap<>();
 
-    Owners(Database database, HeadCache cache) {
-        this.database = database;
+    Owners(Table table, HeadCache cache) {
+        this.table = table;
         this.cache = cache;
     }
 
@@ -36,15 +39,18 @@ final class Owners {
         return owner == null ? load(name) : owner;
     }
 
-    int touched() {
-        return touched.size();
+    /** No caller may still hold an owner. */
+    void saveIfMany() {
+        if (touched.size() >= MANY) {
+            save();
+        }
     }
 
     void save() {
         for (Owner owner : touched.values()) {
             if (owner.isChanged()) {
                 byte[] head = owner.toRecord().toByteArray();
-                database.heads().put(owner.key(), head);
+                table.put(owner.key(), head);
                 cache.put(owner.key(), head);
             }
         }
@@ -55,9 +61,9 @@ final class Owners {
         byte[] key = StorageKeys.owner(name);
         byte[] head = cache.get(key);
         if (head == null) {
-            head = Objects.requireNonNullElse(database.heads().get(key), NO_HEAD);
+            head = Objects.requireNonNullElse(table.get(key), NO_HEAD);
             cache.put(key, head);
         }
-        return new Owner(database.history(), name, key, Records.parse(HeadRecord.parser(), head));
+        return new Owner(table, name, key, Records.parse(HeadRecord.parser(), head));
     }
 }

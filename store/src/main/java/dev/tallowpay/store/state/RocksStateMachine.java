@@ -9,37 +9,45 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.rocksdb.RocksDBException;
 
 /** The state machine on RocksDB. Any method throws {@link StorageException} if stored data is damaged. */
 public final class RocksStateMachine implements StateMachine {
     private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
 
     /** Everything that a restore replaces. */
-    private record Opened(Database database, Shard shard, WriteBack writeBack) {
-        static Opened at(Path folder, ShardId id) throws IOException {
-            Database database = Database.open(folder);
+    private record Opened(Database database, Shard shard, Flusher flusher) implements AutoCloseable {
+        static Opened at(Path folder, ShardId id, MemoryBudget memory) throws IOException {
+            Database database = Database.open(folder, memory);
             try {
-                Shard shard = new Shard(id, database, Format.check(database, id));
-                return new Opened(database, shard, new WriteBack(database, shard, folder));
+                Table table = new Table(database, memory.bufferBytes());
+                Shard shard = new Shard(id, table, new HeadCache(memory.headCacheBytes()), Format.check(table, id));
+                return new Opened(database, shard, new Flusher(database, table, shard));
             } catch (IOException | StorageException e) {
                 database.close();
                 throw new IOException("cannot use " + folder + ": " + e.getMessage(), e);
             }
         }
+
+        @Override
+        public void close() {
+            flusher.close();
+            database.close();
+        }
     }
 
     private final StateFolder folder;
     private final ShardId id;
+    private final MemoryBudget memory;
     private final StateMetrics metrics;
     private Opened opened;
     private boolean closed;
 
-    private RocksStateMachine(StateFolder folder, ShardId id, PrometheusRegistry registry) throws IOException {
-        this.folder = folder;
+    RocksStateMachine(Path root, ShardId id, MemoryBudget memory, PrometheusRegistry registry) throws IOException {
+        this.folder = new StateFolder(root);
+        this.memory = memory;
         this.id = id;
         this.metrics = new StateMetrics(registry);
-        this.opened = Opened.at(folder.settle(), id);
+        this.opened = Opened.at(folder.settle(), id, memory);
     }
 
     /**
@@ -49,7 +57,8 @@ public final class RocksStateMachine implements StateMachine {
      */
     public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
             throws IOException {
-        return new RocksStateMachine(new StateFolder(folder), new ShardId(shard, new Placement(shards)), registry);
+        MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
+        return new RocksStateMachine(folder, new ShardId(shard, new Placement(shards)), memory, registry);
     }
 
     @Override
@@ -63,7 +72,7 @@ public final class RocksStateMachine implements StateMachine {
                 answers.add(response.toByteArray());
             }
         }
-        opened.writeBack().afterEntry();
+        opened.flusher().poll();
         return answers;
     }
 
@@ -74,8 +83,9 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public boolean maintain() {
-        boolean hasRoom = opened().writeBack().maintain();
-        metrics.update(opened.database(), opened.shard().backlogs(), hasRoom);
+        opened().flusher().poll();
+        boolean hasRoom = opened.flusher().hasRoom();
+        metrics.update(opened.database().sizeBytes(), opened.shard().backlogs(), hasRoom);
         return hasRoom;
     }
 
@@ -96,33 +106,28 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public long durableIndex() {
-        return opened.writeBack().durableIndex();
+        return opened.flusher().durableIndex();
     }
 
     @Override
     public long checkpoint(Path target) throws IOException {
-        try {
-            opened().writeBack().write();
-            opened.database().checkpoint(target);
-        } catch (RocksDBException e) {
-            throw new IOException("cannot write a checkpoint to " + target + ": " + e.getMessage(), e);
-        }
-        opened.writeBack().refreshDurableIndex();
+        opened().flusher().flushAll();
+        opened.database().checkpoint(target);
         return appliedIndex();
     }
 
     @Override
     public void restore(Path checkpoint) throws IOException {
-        Database old = opened().database();
+        Opened old = opened();
         // Opening would make an empty database of a folder that has none.
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {
             throw new IOException(checkpoint + " is not a checkpoint");
         }
-        Opened.at(checkpoint, id).database().close();
+        Opened.at(checkpoint, id, memory).close();
         folder.replaceWith(checkpoint);
         closed = true;
         old.close();
-        opened = Opened.at(folder.settle(), id);
+        opened = Opened.at(folder.settle(), id, memory);
         closed = false;
     }
 
@@ -132,10 +137,9 @@ public final class RocksStateMachine implements StateMachine {
             return;
         }
         closed = true;
-        try (Database database = opened.database()) {
-            opened.writeBack().write();
-            database.flush(true);
-        } catch (RocksDBException e) {
+        try (Opened last = opened) {
+            last.flusher().flushAll();
+        } catch (IOException e) {
             LOG.log(Level.WARNING, "Closed without a last flush; the log will make up for it: {0}", e.getMessage());
         }
     }

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** A shard's contents, and the way from each kind of request to the part that handles it. */
 final class Shard {
-    private final Database database;
+    private final Table table;
     private final ShardRecord.Builder record;
     private final RequestChecks checks;
     private final ShardFeeds feeds;
@@ -23,13 +23,13 @@ final class Shard {
     private final Inbox inbox;
     private final Transactions transactions;
 
-    Shard(ShardId id, Database database, ShardRecord stored) {
-        this.database = database;
+    Shard(ShardId id, Table table, HeadCache heads, ShardRecord stored) {
+        this.table = table;
         this.record = stored.toBuilder();
         this.checks = new RequestChecks(id);
-        this.feeds = new ShardFeeds(database);
-        this.owners = new Owners(database, new HeadCache(Runtime.getRuntime().maxMemory() / 4));
-        this.keys = new OnceKeys(database.history(), feeds);
+        this.feeds = new ShardFeeds(table);
+        this.owners = new Owners(table, heads);
+        this.keys = new OnceKeys(table, feeds);
         this.published = new PublishedChanges(feeds);
         this.outbox = new Outbox(id, feeds);
         Mutations mutations = new Mutations(owners, published);
@@ -55,6 +55,7 @@ final class Shard {
                     .formatted(index, logTimeMillis, appliedIndex(), appliedTimeMillis()));
         }
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
+        owners.saveIfMany();
         keys.forgetDue(logTimeMillis);
     }
 
@@ -111,16 +112,12 @@ final class Shard {
         return outbox.backlogs(appliedTimeMillis());
     }
 
-    int unsavedOwners() {
-        return owners.touched();
-    }
-
-    /** Moves what is held as objects into the tables. Call it between entries only. */
+    /** Moves what is held as objects into the table. Call it between entries only. */
     void save() {
         owners.save();
         feeds.save();
         record.clearDeliveredThrough().addAllDeliveredThrough(inbox.deliveredThrough());
-        database.heads().put(StorageKeys.SHARD, record.build().toByteArray());
+        table.put(StorageKeys.SHARD, record.build().toByteArray());
     }
 
     private Findings find(Query query) {

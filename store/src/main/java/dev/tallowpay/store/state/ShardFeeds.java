@@ -26,18 +26,18 @@ final class ShardFeeds {
         }
     }
 
-    private final Database database;
+    private final Table table;
     private final List<Tracked> feeds = new ArrayList<>();
 
-    ShardFeeds(Database database) {
-        this.database = database;
+    ShardFeeds(Table table) {
+        this.table = table;
     }
 
     Feed open(byte[] key) {
-        byte[] stored = database.heads().get(key);
+        byte[] stored = table.get(key);
         FeedRecord record =
                 stored == null ? FeedRecord.getDefaultInstance() : Records.parse(FeedRecord.parser(), stored);
-        Feed feed = new Feed(database.history(), key, CHUNK_BYTES, record);
+        Feed feed = new Feed(table, key, CHUNK_BYTES, record);
         feeds.add(new Tracked(key, feed));
         return feed;
     }
@@ -45,7 +45,7 @@ final class ShardFeeds {
     void save() {
         for (Tracked tracked : feeds) {
             if (tracked.progress() != tracked.savedProgress) {
-                database.heads().put(tracked.key, tracked.feed.toRecord().toByteArray());
+                table.put(tracked.key, tracked.feed.toRecord().toByteArray());
                 tracked.savedProgress = tracked.progress();
             }
         }

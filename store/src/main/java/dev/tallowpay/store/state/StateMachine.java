@@ -56,7 +56,7 @@ public interface StateMachine extends AutoCloseable {
 
     /**
      * Writes the state into a new folder on the same file system, as a flat set of files, most of them
-     * hard links. It blocks for one flush.
+     * hard links. It blocks until everything applied is flushed.
      *
      * @return the index that the checkpoint holds, which is the applied index
      */

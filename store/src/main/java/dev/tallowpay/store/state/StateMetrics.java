@@ -10,22 +10,22 @@ final class StateMetrics {
     private final Gauge backlog;
     private final Gauge lag;
     private final Gauge disk;
-    private final Gauge memtables;
+
     private final Gauge blocked;
 
     StateMetrics(PrometheusRegistry registry) {
         backlog = gauge(registry, "outbox_sends", "Sends to other shards that are not acknowledged yet");
         lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send, in log time");
         disk = gauge(registry, "state_disk_bytes", "Size of the database's table files");
-        memtables = gauge(registry, "state_memtable_bytes", "Memory held by the database's memtables");
+
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
     }
 
-    void update(Database database, List<Backlog> backlogs, boolean hasRoom) {
+    void update(long diskBytes, List<Backlog> backlogs, boolean hasRoom) {
         backlog.set((double) backlogs.stream().mapToLong(Backlog::getSends).sum());
         lag.set(backlogs.stream().mapToLong(Backlog::getOldestAgeMillis).max().orElse(0) / 1000.0);
-        disk.set((double) database.property("rocksdb.live-sst-files-size"));
-        memtables.set((double) database.property("rocksdb.cur-size-all-mem-tables"));
+        disk.set((double) diskBytes);
+
         blocked.set(hasRoom ? 0 : 1);
     }
 

@@ -7,44 +7,60 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** The layout of keys in RocksDB. An owner's keys begin with its slot; the shard's own sort after every slot. */
+/**
+ * The layout of stored keys: slot, kind, the owner's length and name, and then a name within the owner.
+ * The shard's own keys are in a slot past the last.
+ */
 final class StorageKeys {
-    private static final byte NO_SLOT = (byte) 0xFF;
+    private static final int KIND_AT = Short.BYTES;
+    private static final byte HEAD = 0;
+    private static final byte ONCE_KEY = 1;
+    private static final byte ROW = 2;
+    private static final byte FEED = 3;
+    private static final int KINDS = 4;
 
-    static final byte[] SHARD = {NO_SLOT, 's'};
-    static final byte[] CHANGES = {NO_SLOT, 'c'};
-    static final byte[] EXPIRIES = {NO_SLOT, 'x'};
+    static final int BUCKETS = (Placement.SLOTS + 1) * KINDS;
+
+    static final byte[] SHARD = ofShard('s', 0);
+    static final byte[] CHANGES = ofShard('c', 0);
+    static final byte[] EXPIRIES = ofShard('x', 0);
 
     private StorageKeys() {}
 
-    static byte[] outbox(int destination) {
-        return new byte[] {NO_SLOT, 'o', (byte) (destination >>> 8), (byte) destination};
+    /** A number for each slot and kind, in the order of their keys. No scan crosses from one to another. */
+    static int bucket(byte[] key) {
+        return ((key[0] << Byte.SIZE) | (key[1] & 0xFF)) * KINDS + key[KIND_AT];
     }
 
-    /** The key of an owner's head, and the prefix of all its other keys. The length keeps owners apart. */
+    static byte[] outbox(int destination) {
+        return ofShard('o', destination);
+    }
+
+    /** The key of an owner's head, from which its other keys are made. */
     static byte[] owner(String owner) {
         byte[] name = owner.getBytes(UTF_8);
-        return ByteBuffer.allocate(Short.BYTES + 1 + name.length)
+        return ByteBuffer.allocate(KIND_AT + 2 + name.length)
                 .putShort((short) Placement.slotOf(owner))
+                .put(HEAD)
                 .put((byte) name.length)
                 .put(name)
                 .array();
     }
 
     static byte[] onceKey(byte[] owner, String key) {
-        return join(owner, 'k', key.getBytes(UTF_8));
+        return join(owner, ONCE_KEY, key.getBytes(UTF_8));
     }
 
     static byte[] row(byte[] owner, String name) {
-        return join(owner, 'r', name.getBytes(UTF_8));
+        return join(owner, ROW, name.getBytes(UTF_8));
     }
 
     static String rowName(byte[] owner, byte[] row) {
-        return new String(row, owner.length + 1, row.length - owner.length - 1, UTF_8);
+        return new String(row, owner.length, row.length - owner.length, UTF_8);
     }
 
     static byte[] feed(byte[] owner, int feed) {
-        return join(owner, 'f', new byte[] {(byte) feed});
+        return join(owner, FEED, new byte[] {(byte) feed});
     }
 
     /** A chunk is named by its last position, so one seek finds the chunk that holds any position. */
@@ -83,10 +99,19 @@ final class StorageKeys {
         return end;
     }
 
-    private static byte[] join(byte[] owner, char kind, byte[] name) {
-        byte[] key = Arrays.copyOf(owner, owner.length + 1 + name.length);
-        key[owner.length] = (byte) kind;
-        System.arraycopy(name, 0, key, owner.length + 1, name.length);
+    private static byte[] join(byte[] owner, byte kind, byte[] name) {
+        byte[] key = Arrays.copyOf(owner, owner.length + name.length);
+        key[KIND_AT] = kind;
+        System.arraycopy(name, 0, key, owner.length, name.length);
         return key;
+    }
+
+    private static byte[] ofShard(char what, int number) {
+        return ByteBuffer.allocate(KIND_AT + 2 + Short.BYTES)
+                .putShort((short) Placement.SLOTS)
+                .put(HEAD)
+                .put((byte) what)
+                .putShort((short) number)
+                .array();
     }
 }

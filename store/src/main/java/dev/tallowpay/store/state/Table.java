@@ -1,59 +1,40 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.state.WriteBuffer.Write;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
 
-/** One column family, seen through the changes that have not been handed to RocksDB yet. */
+/** Sorted keys and values: the database, seen through the buffer being flushed and the one being filled. */
 final class Table {
-    /** Takes the rows of a scan, in order, for as long as it returns true. */
-    interface Visitor {
-        boolean visit(byte[] key, byte[] value);
-    }
+    private final Database database;
+    private final int bufferBytes;
+    private WriteBuffer filling;
 
-    private final RocksDB db;
-    private final ColumnFamilyHandle family;
+    /** Empty unless a flush is under way. */
+    private WriteBuffer flushing;
 
-    /** Sorted, so that scans can merge it and the memtable gets its keys in order. Null is a deletion. */
-    private final NavigableMap<byte[], byte @Nullable []> pending = new TreeMap<>(Arrays::compareUnsigned);
-
-    private long pendingBytes;
-
-    Table(RocksDB db, ColumnFamilyHandle family) {
-        this.db = db;
-        this.family = family;
+    Table(Database database, int bufferBytes) {
+        this.database = database;
+        this.bufferBytes = bufferBytes;
+        this.filling = new WriteBuffer(bufferBytes);
+        this.flushing = new WriteBuffer(bufferBytes);
     }
 
     byte @Nullable [] get(byte[] key) {
-        Map.Entry<byte[], byte @Nullable []> change = pending.ceilingEntry(key);
-        if (change != null && Arrays.equals(change.getKey(), key)) {
-            return change.getValue();
+        Write write = filling.get(key);
+        if (write == null) {
+            write = flushing.get(key);
         }
-        try {
-            return db.get(family, key);
-        } catch (RocksDBException e) {
-            throw new StorageException("cannot read", e);
-        }
+        return write == null ? database.get(key) : write.value();
     }
 
     void put(byte[] key, byte[] value) {
-        pending.put(key, value);
-        pendingBytes += key.length + value.length;
+        filling.put(key, value);
     }
 
     void delete(byte[] key) {
-        pending.put(key, null);
-        pendingBytes += key.length;
+        filling.put(key, null);
     }
 
     /** Visits the keys that have the prefix and are not less than {@code from}. */
@@ -63,65 +44,42 @@ final class Table {
         if (Arrays.compareUnsigned(start, end) >= 0) {
             return;
         }
-        try (Slice bound = new Slice(end);
-                ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
-                RocksIterator stored = db.newIterator(family, options)) {
-            stored.seek(start);
-            merge(stored, pending.subMap(start, end).entrySet().iterator(), visitor);
-        } catch (RocksDBException e) {
-            throw new StorageException("cannot scan", e);
+        NavigableMap<byte[], Write> buffered = WriteBuffer.newSortedMap();
+        flushing.collect(start, end, buffered);
+        filling.collect(start, end, buffered);
+        boolean wantsMore = database.scan(start, end, (key, value) -> {
+            boolean overwritten = buffered.containsKey(key);
+            return drain(buffered.headMap(key, true), visitor) && (overwritten || visitor.visit(key, value));
+        });
+        if (wantsMore) {
+            drain(buffered, visitor);
         }
     }
 
-    private static void merge(
-            RocksIterator stored, Iterator<Map.Entry<byte[], byte @Nullable []>> changes, Visitor visitor)
-            throws RocksDBException {
-        Map.Entry<byte[], byte @Nullable []> change = changes.hasNext() ? changes.next() : null;
-        byte[] storedKey = keyOf(stored);
-        while (true) {
-            if (change != null && (storedKey == null || Arrays.compareUnsigned(change.getKey(), storedKey) <= 0)) {
-                byte[] value = change.getValue();
-                if (value != null && !visitor.visit(change.getKey(), value)) {
-                    return;
-                }
-                boolean hidesStored = Arrays.equals(change.getKey(), storedKey);
-                change = changes.hasNext() ? changes.next() : null;
-                if (!hidesStored) {
-                    continue;
-                }
-            } else if (storedKey == null || !visitor.visit(storedKey, stored.value())) {
-                return;
-            }
-            stored.next();
-            storedKey = keyOf(stored);
-        }
+    boolean isBufferFull() {
+        return filling.sizeBytes() >= bufferBytes;
     }
 
-    private static byte @Nullable [] keyOf(RocksIterator stored) throws RocksDBException {
-        if (stored.isValid()) {
-            return stored.key();
-        }
-        stored.status(); // A failed read looks like the end until asked.
-        return null;
+    /** Sets the writes so far aside. Nothing changes them until {@link #endFlush}. */
+    WriteBuffer beginFlush() {
+        WriteBuffer full = filling;
+        filling = flushing;
+        flushing = full;
+        return full;
     }
 
-    long pendingBytes() {
-        return pendingBytes;
+    /** Call once the database holds what was set aside. */
+    void endFlush() {
+        flushing.clear();
     }
 
-    void copyPendingTo(WriteBatch batch) throws RocksDBException {
-        for (Map.Entry<byte[], byte @Nullable []> change : pending.entrySet()) {
-            byte[] value = change.getValue();
-            if (value == null) {
-                batch.delete(family, change.getKey());
-            } else {
-                batch.put(family, change.getKey(), value);
+    private static boolean drain(NavigableMap<byte[], Write> writes, Visitor visitor) {
+        for (var write = writes.pollFirstEntry(); write != null; write = writes.pollFirstEntry()) {
+            byte[] value = write.getValue().value();
+            if (value != null && !visitor.visit(write.getKey(), value)) {
+                return false;
             }
         }
-    }
-
-    void clearPending() {
-        pending.clear();
-        pendingBytes = 0;
+        return true;
     }
 }

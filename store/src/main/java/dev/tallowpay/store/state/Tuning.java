@@ -1,36 +1,50 @@
 package dev.tallowpay.store.state;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 
 /** RocksDB's settings, and the native objects that hold them. */
 final class Tuning implements AutoCloseable {
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
 
-    private final List<AbstractNativeReference> owned = new ArrayList<>();
-    private final Cache cache = own(new LRUCache(96 * MIB, 2, false, 0.7));
+    /** Heads and their key filters spare most searches, so many sorted runs cost less than merging them would. */
+    private static final int SORTED_RUNS = 16;
 
-    DBOptions database() {
-        return own(new DBOptions())
+    private final Cache cache;
+    private final BloomFilter filter = new BloomFilter(10);
+    private final CompactionOptionsUniversal merging = new CompactionOptionsUniversal()
+            .setMinMergeWidth(6)
+            .setSizeRatio(30)
+            // Little is ever overwritten, so a merge of everything would win back little.
+            .setMaxSizeAmplificationPercent(1000);
+    private final Options options;
+
+    Tuning(MemoryBudget memory) {
+        cache = new LRUCache(memory.blockCacheBytes(), 0, false, 0.7);
+        options = new Options()
                 .setCreateIfMissing(true)
-                .setCreateMissingColumnFamilies(true)
-                // Without a write-ahead log, only this keeps the families at one applied index on disk.
-                .setAtomicFlush(true)
-                .setMaxBackgroundJobs(2)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(merging)
+                .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+                .setLevel0SlowdownWritesTrigger(4 * SORTED_RUNS)
+                .setLevel0StopWritesTrigger(4 * SORTED_RUNS)
+                .setTargetFileSizeBase(256 * MIB)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setTableFormatConfig(tables())
+                // Two of these are for compaction, so that small merges go on during a long one.
+                .setMaxBackgroundJobs(3)
                 .setMaxFileOpeningThreads(1)
-                .setAllowConcurrentMemtableWrite(false)
                 .setAvoidUnnecessaryBlockingIO(true)
+                // Dirty pages that pile up would delay the log's own syncs.
                 .setBytesPerSync(MIB)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
@@ -39,32 +53,27 @@ final class Tuning implements AutoCloseable {
                 .setKeepLogFileNum(2);
     }
 
-    ColumnFamilyOptions heads() {
-        return family();
+    Options options() {
+        return options;
     }
 
-    ColumnFamilyOptions history() {
-        return family().setCompactionStyle(CompactionStyle.UNIVERSAL);
-    }
-
-    private ColumnFamilyOptions family() {
-        return own(new ColumnFamilyOptions())
-                .setWriteBufferSize(16 * MIB)
-                .setMaxWriteBufferNumber(3)
-                .setMemtablePrefixBloomSizeRatio(0.02)
-                .setMemtableWholeKeyFiltering(true)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setTableFormatConfig(
-                        new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(own(new BloomFilter(10))));
-    }
-
-    private <T extends AbstractNativeReference> T own(T resource) {
-        owned.add(resource);
-        return resource;
+    /** Indexes and filters are split into blocks and cached like data, or they would grow with it. */
+    private BlockBasedTableConfig tables() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 * KIB)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinTopLevelIndexAndFilter(true);
     }
 
     @Override
     public void close() {
-        owned.reversed().forEach(AbstractNativeReference::close);
+        options.close();
+        merging.close();
+        filter.close();
+        cache.close();
     }
 }

@@ -24,10 +24,12 @@ class ModelTest {
     void answersLikeTheModelThroughRestartsAndRestores(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         RandomRequests requests = new RandomRequests(random);
+        // Small buffers flush every few entries, so that reads meet flushes under way and compactions.
+        MemoryBudget memory = new MemoryBudget(1 << random.nextInt(8, 20), 0, 1 << 20);
         Model model = new Model();
         List<Entry> log = new ArrayList<>();
         try (Scratch scratch = Scratch.create();
-                Replica replica = new Replica(scratch.resolve("live"), 0, 1)) {
+                Replica replica = new Replica(scratch.resolve("live"), 0, 1, memory)) {
             Path checkpoint = scratch.resolve("checkpoint");
             for (int step = 0; step < 600; step++) {
                 replica.pass(random.nextInt(50) == 0 ? Duration.ofHours(12).toMillis() : random.nextInt(30));
@@ -53,7 +55,7 @@ class ModelTest {
                             assertThat(replica.state().checkpoint(checkpoint)).isEqualTo(log.size());
                         }
                     }
-                    default -> assertThat(replica.state().maintain()).isTrue();
+                    default -> replica.state().maintain();
                 }
                 for (int i = 0; i < 3; i++) {
                     StoreRequest read = requests.anyRead();

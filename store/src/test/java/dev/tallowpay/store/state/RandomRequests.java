@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /** Valid requests over few enough names that they collide, with the awkward names and numbers among them. */
 final class RandomRequests {
-    /** Some are prefixes of others, or end in the letters that StorageKeys puts after an owner. */
+    /** Some are prefixes of others. */
     static final List<String> OWNERS = List.of("a", "ak", "ar", "b", "é", "z".repeat(255));
 
     /** The last two sort one way in UTF-8 and the other way in Java's strings. */

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDBException;
 
 class RecoveryTest {
     @TempDir
@@ -35,7 +34,7 @@ class RecoveryTest {
             credit(replica, 3000);
             assertThat(replica.state().maintain()).isTrue();
             assertThat(replica.state().durableIndex())
-                    .as("memtables do not count")
+                    .as("buffers do not count")
                     .isEqualTo(3000);
             Scratch.copy(root.resolve("live"), root.resolve("crashed"));
         }
@@ -80,19 +79,18 @@ class RecoveryTest {
     }
 
     @Test
-    void dataOfAnotherTopologyOrFormatIsNotOpened() throws IOException, RocksDBException {
+    void dataOfAnotherTopologyOrFormatIsNotOpened() throws IOException {
         try (Replica replica = open("live")) {
             credit(replica, 1);
         }
         assertThatThrownBy(() -> new Replica(root.resolve("live"), 0, 2)).hasMessageContaining("shard 0 of 1");
 
-        try (Database database = Database.open(root.resolve("live/db"))) {
-            database.heads()
-                    .put(
-                            StorageKeys.SHARD,
-                            ShardRecord.newBuilder().setFormat(2).build().toByteArray());
-            database.writePending();
-            database.flush(true);
+        try (Database database = Database.open(root.resolve("live/db"), Replica.ROOMY)) {
+            WriteBuffer writes = new WriteBuffer(0);
+            writes.put(
+                    StorageKeys.SHARD,
+                    ShardRecord.newBuilder().setFormat(2).build().toByteArray());
+            database.add(writes);
         }
         assertThatThrownBy(() -> open("live")).hasMessageContaining("format 2");
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
@@ -17,17 +18,23 @@ import java.util.List;
 
 /** A state machine under test, spoken to in messages, with a log time that the test moves. */
 final class Replica implements AutoCloseable {
+    static final MemoryBudget ROOMY = MemoryBudget.forHeap(256 << 20);
+
     private final Path folder;
-    private final int shard;
-    private final int shards;
+    private final ShardId id;
+    private final MemoryBudget memory;
     private StateMachine state;
     private long nowMillis;
 
     Replica(Path folder, int shard, int shards) throws IOException {
+        this(folder, shard, shards, ROOMY);
+    }
+
+    Replica(Path folder, int shard, int shards, MemoryBudget memory) throws IOException {
         this.folder = folder;
-        this.shard = shard;
-        this.shards = shards;
-        this.state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+        this.id = new ShardId(shard, new Placement(shards));
+        this.memory = memory;
+        this.state = open();
         this.nowMillis = state.appliedTimeMillis();
     }
 
@@ -70,12 +77,16 @@ final class Replica implements AutoCloseable {
 
     void reopen() throws IOException {
         state.close();
-        state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+        state = open();
     }
 
     @Override
     public void close() {
         state.close();
+    }
+
+    private StateMachine open() throws IOException {
+        return new RocksStateMachine(folder, id, memory, new PrometheusRegistry());
     }
 
     static StoreResponse response(byte[] answer) {

@@ -31,22 +31,23 @@ public final class StateBenchmark {
     /** In these the code is still being compiled. */
     private static final int COLD_REPORTS = 2;
 
-    private final Traffic traffic = new Traffic();
+    private final Traffic traffic;
     private final Path folder;
     private final StateMachine state;
     private long index;
     private long inCallsNanos;
     private long longestCallNanos;
 
-    private StateBenchmark(Path folder) throws IOException {
+    private StateBenchmark(Path folder, int shoppers) throws IOException {
+        this.traffic = new Traffic(shoppers);
         this.folder = folder;
         this.state = open(folder);
     }
 
-    /** Arguments: an empty folder, "checkout" or "cart", and the number of writes. */
+    /** Arguments: an empty folder, "checkout" or "cart", the number of writes, and the shard's shoppers. */
     public static void main(String[] args) throws IOException {
         Path folder = Path.of(args[0]);
-        StateBenchmark benchmark = new StateBenchmark(folder);
+        StateBenchmark benchmark = new StateBenchmark(folder, Integer.parseInt(args[3]));
         benchmark.fill(args[1].equals("cart"), Long.parseLong(args[2]) / ROUND / REPORTS);
         benchmark.timeReads();
         benchmark.state.close();

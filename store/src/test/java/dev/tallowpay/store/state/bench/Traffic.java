@@ -31,7 +31,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * What shard 0 of ten sees of Tallowpay at full size: 200,000 shoppers, chosen evenly, and 50,000
+ * What shard 0 of ten sees of Tallowpay at full size: its shoppers, chosen evenly, and 50,000
  * merchants with skewed sales. Requests have the shapes and sizes of the ledger's and pricing's.
  */
 final class Traffic {
@@ -41,11 +41,15 @@ final class Traffic {
     private static final Counter MERCHANT_BALANCE = total(0, 0);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final List<String> shoppers = ownersOn(0, SHARDS, "shopper:s", 200_000);
+    private final List<String> shoppers;
     private final List<List<String>> merchants = IntStream.range(0, SHARDS)
             .mapToObj(shard -> ownersOn(shard, SHARDS, "merchant:m", 5_000))
             .toList();
     private final long[] delivered = new long[SHARDS];
+
+    Traffic(int shoppers) {
+        this.shoppers = ownersOn(0, SHARDS, "shopper:s", shoppers);
+    }
 
     String busiestMerchant() {
         return merchants.getFirst().getFirst();

@@ -1,0 +1,146 @@
+package dev.tallowpay.store.state;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves applied entries to disk, a buffer at a time, on a thread of its own. The replicated log is what
+ * makes them durable, so no answer waits for this. A flush that fails is tried again, and until it has
+ * worked reads go on finding its writes in the buffer.
+ */
+final class Flusher implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Flusher.class.getName());
+
+    /** Lets a quiet shard's log be cut too. */
+    private static final long FLUSH_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** RocksDB resumes within 5 s of a full disk having room. After other errors it must be reopened. */
+    private static final long GIVE_UP_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final long ROOM_TO_RESUME_BYTES = 256L * 1024 * 1024;
+
+    /** An attempt to add the writes of every entry up to an index. It yields its failure, if any. */
+    private record Flush(
+            WriteBuffer writes, long index, long startNanos, CompletableFuture<Optional<IOException>> failure) {}
+
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("flush").daemon().factory());
+    private final Database database;
+    private final Table table;
+    private final Shard shard;
+
+    private @Nullable Flush flush;
+    private long durableIndex;
+    private long flushedNanos = System.nanoTime();
+    private long excusedNanos;
+    private boolean failing;
+
+    Flusher(Database database, Table table, Shard shard) {
+        this.database = database;
+        this.table = table;
+        this.shard = shard;
+
+        this.durableIndex = shard.appliedIndex();
+    }
+
+    long durableIndex() {
+        return durableIndex;
+    }
+
+    /** False once the second buffer is full as well. */
+    boolean hasRoom() {
+        return flush == null || !table.isBufferFull();
+    }
+
+    /** Takes note of a flush that has ended, and starts one that is due. Call it between entries. */
+    void poll() {
+        long now = System.nanoTime();
+        if (flush != null && flush.failure().isDone()) {
+            IOException failure = await(flush);
+            if (failure != null && now - flush.startNanos() >= RETRY_NANOS) {
+                retry(flush, failure, now);
+            }
+        }
+        if (flush == null && (table.isBufferFull() || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
+            begin();
+        }
+    }
+
+    /** Blocks until everything applied is on disk. */
+    void flushAll() throws IOException {
+        if (flush != null && await(flush) != null) {
+            start(flush.writes(), flush.index());
+        }
+        while (durableIndex < shard.appliedIndex()) {
+            IOException failure = flush == null ? null : await(flush);
+            if (failure != null) {
+                throw new IOException("cannot flush: " + failure.getMessage(), failure);
+            }
+            begin();
+        }
+    }
+
+    /** Waits for a flush under way, because the database must outlive it. */
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private void begin() {
+        flushedNanos = System.nanoTime();
+        if (durableIndex < shard.appliedIndex()) {
+            shard.save();
+            start(table.beginFlush(), shard.appliedIndex());
+        }
+    }
+
+    private void start(WriteBuffer writes, long index) {
+        flush = new Flush(
+                writes, index, System.nanoTime(), CompletableFuture.supplyAsync(() -> tryAdding(writes), thread));
+    }
+
+    private Optional<IOException> tryAdding(WriteBuffer writes) {
+        try {
+            database.add(writes);
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(e);
+        }
+    }
+
+    /** Returns the failure, or null after putting the flush behind us. */
+    private @Nullable IOException await(Flush awaited) {
+        IOException failure = awaited.failure().join().orElse(null);
+        if (failure == null) {
+            table.endFlush();
+            durableIndex = awaited.index();
+            flush = null;
+            if (failing) {
+                LOG.log(Level.INFO, "Flushing works again");
+                failing = false;
+            }
+        }
+        return failure;
+    }
+
+    private void retry(Flush failed, IOException failure, long now) {
+        if (!failing) {
+            LOG.log(Level.WARNING, "Cannot flush, and will keep trying: {0}", failure.getMessage());
+        }
+        if (!failing || database.freeBytes() < ROOM_TO_RESUME_BYTES) {
+            excusedNanos = now;
+        } else if (now - excusedNanos > GIVE_UP_NANOS) {
+            throw new StorageException("cannot flush, though the disk has room", failure);
+        }
+        failing = true;
+        start(failed.writes(), failed.index());
+    }
+}

@@ -50,3 +50,9 @@ from, and one whose prices nobody has asked for only every 5 s or so. A request 
 through, so a change is still seen within a second. Under full traffic the 27,000 remain; their cost has not been measured.
 Holding polls open at the store would remove them, but a call that is meant to stay unanswered looks like a stall to
 overload control. Spreading prices through the ledgers' relay would make quotes depend on the ledger.
+
+On an otherwise idle `small` cluster, over 12 price changes, the last quote at the old price was sent 116 to 681 ms after
+the change was acknowledged.
+
+To run the experiment, build with `mvn -pl tier-tests -am test-compile` and start `dev.tallowpay.tiers.ColdCopyExperiment`
+on that module's test class path. It takes about 20 s.

@@ -26,3 +26,6 @@ use up the whole second; this way a ledger that dies with a parcel costs its 300
 
 A period of 200 ms, and not less, keeps parcels large. With 40 shards there are 1,560 streams, and each delivery is a
 command in a log: 7,800 a second at most, whatever the rate of checkouts, until parcels fill and the relay pulls back to back.
+
+On an otherwise idle `small` cluster, 20 checkouts across shards were credited a median of 53 ms and at most 194 ms after
+their answer. With two of the three ledgers frozen, the figures were 135 ms and 166 ms.

@@ -4,6 +4,8 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Reports;
 import dev.tallowpay.harness.drill.Summary;
+import dev.tallowpay.harness.history.HistoryText;
+import dev.tallowpay.harness.history.Part;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,16 +25,31 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "Where the reports go. Default: the first O.")
     private Optional<Path> out = Optional.empty();
 
+    @Option(names = "--print", description = "Prints the histories as text, in place of checking them.")
+    private boolean print;
+
     @Override
     public Integer call() {
         Path folder = out.orElse(records.getFirst());
         try {
+            if (print) {
+                printHistories();
+                return ExitCode.OK;
+            }
             Report report = Reports.check(records, folder);
             System.out.println(Summary.of(report));
             System.out.println("Report: " + folder.resolve(Reports.HTML));
             return report.verdict().exitCode();
         } catch (IOException e) {
             throw new InputException("cannot check " + records + ": " + e);
+        }
+    }
+
+    private void printHistories() throws IOException {
+        for (Path record : records) {
+            for (Part part : Part.in(record)) {
+                HistoryText.print(part, System.out::println);
+            }
         }
     }
 }

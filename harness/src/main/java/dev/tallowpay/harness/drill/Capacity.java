@@ -68,7 +68,7 @@ public final class Capacity {
         }
     }
 
-    private Optional<Trial> search(Topology topology, Workload workload, Duration confirmation, Path out, boolean audit)
+    private Optional<Trial> search(Topology topology, Workload workload, Duration confirmation, Path out, boolean thorough)
             throws IOException, InterruptedException {
         Placing placing = Placing.alone(topology, out);
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
@@ -77,9 +77,9 @@ public final class Capacity {
             try (LoadGenerator generator = stage.generator(smooth(workload), 1, notes)) {
                 generator.preload();
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
-                Optional<Trial> best = new CapacitySearch((rate, length) -> trial(generator, resources, rate, length))
+                Optional<Trial> best = new CapacitySearch((rate, length) -> trial(generator, resources, rate, length), thorough ? 2 : 1)
                         .find(confirmation);
-                if (audit) {
+                if (thorough) {
                     generator.audit();
                     Json.write(
                             placing.part().drillLog(),
@@ -106,7 +106,7 @@ public final class Capacity {
         double[] before = resources.sample().cpuS();
         Trial trial = generator.trial(rate, length);
         double[] after = resources.sample().cpuS();
-        double requests = Math.max(1, trial.goodputPerS() * length.toMillis() / 1e3);
+        double requests = Math.max(1, generator.progress().organic());
         for (Tier tier : Tier.values()) {
             cpuUsByTier.put(tier.label(), (after[tier.ordinal()] - before[tier.ordinal()]) * 1e6 / requests);
         }

@@ -10,15 +10,12 @@ final class CapacitySearch {
     static final double LEAST_GOOD_SHARE = 0.999;
     static final double MOST_P99_MS = 50;
 
-    private static final double FIRST_RATE = 1_000;
+    private static final double FIRST_RATE = 4_000;
     private static final double LOWEST_RATE = 50;
-    private static final double CLIMB = 1.5;
-    private static final double PRECISION = 1.06;
+    private static final double CLIMB = 2;
+    private static final double PRECISION = 1.05;
     private static final double RETREAT = 0.93;
-    private static final Duration STEP = Duration.ofMillis(1_200);
-
-    /** The nodes are still compiling while the rate climbs, so a rate is given up only when it fails this often. */
-    private static final int TRIES = 3;
+    private static final Duration STEP = Duration.ofSeconds(1);
 
     /** Offers a rate for a time. */
     interface Trials {
@@ -26,8 +23,11 @@ final class CapacitySearch {
     }
 
     private final Trials trials;
+    private final int tries;
 
-    CapacitySearch(Trials trials) {
+    /** A rate is given up when it has failed {@code tries} times; once more in the climb, as the nodes still compile. */
+    CapacitySearch(Trials trials, int tries) {
+        this.tries = tries;
         this.trials = trials;
     }
 
@@ -38,13 +38,13 @@ final class CapacitySearch {
     /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
     Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
         double high = FIRST_RATE;
-        while (holds(high, TRIES)) {
+        while (holds(high, tries + 1)) {
             high *= CLIMB;
         }
         double low = high / CLIMB;
         while (high / low > PRECISION) {
             double middle = Math.sqrt(low * high);
-            if (holds(middle, 2)) {
+            if (holds(middle, tries)) {
                 low = middle;
             } else {
                 high = middle;
@@ -61,8 +61,8 @@ final class CapacitySearch {
         return Optional.empty();
     }
 
-    private boolean holds(double perSecond, int tries) throws IOException, InterruptedException {
-        for (int i = 0; i < tries; i++) {
+    private boolean holds(double perSecond, int times) throws IOException, InterruptedException {
+        for (int i = 0; i < times; i++) {
             if (held(trials.run(perSecond, STEP))) {
                 return true;
             }

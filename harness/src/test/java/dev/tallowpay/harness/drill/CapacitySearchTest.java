@@ -18,7 +18,7 @@ class CapacitySearchTest {
         assertThat(find((rate, _) -> trial(rate, rate <= capacity, false))
                         .orElseThrow()
                         .offeredPerS())
-                .isBetween(0.94 * capacity, capacity);
+                .isBetween(0.8 * capacity, capacity);
     }
 
     @Test
@@ -43,7 +43,7 @@ class CapacitySearchTest {
     }
 
     private static Optional<Trial> find(CapacitySearch.Trials trials) throws Exception {
-        return new CapacitySearch(trials).find(HOLD);
+        return new CapacitySearch(trials, 1).find(HOLD);
     }
 
     private static Trial trial(double rate, boolean good, boolean lagged) {

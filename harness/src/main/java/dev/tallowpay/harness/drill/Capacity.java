@@ -68,7 +68,8 @@ public final class Capacity {
         }
     }
 
-    private Optional<Trial> search(Topology topology, Workload workload, Duration confirmation, Path out, boolean thorough)
+    private Optional<Trial> search(
+            Topology topology, Workload workload, Duration confirmation, Path out, boolean thorough)
             throws IOException, InterruptedException {
         Placing placing = Placing.alone(topology, out);
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
@@ -77,7 +78,8 @@ public final class Capacity {
             try (LoadGenerator generator = stage.generator(smooth(workload), 1, notes)) {
                 generator.preload();
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
-                Optional<Trial> best = new CapacitySearch((rate, length) -> trial(generator, resources, rate, length), thorough ? 2 : 1)
+                Optional<Trial> best = new CapacitySearch(
+                                (rate, length) -> trial(generator, resources, rate, length), thorough ? 2 : 1)
                         .find(confirmation);
                 if (thorough) {
                     generator.audit();

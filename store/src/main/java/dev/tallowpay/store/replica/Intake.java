@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Decides when this replica takes requests, and when those that have gathered go to the followers. */
 final class Intake {
     /**
-     * The least time between two rounds of replication. A round costs three syncs and a dozen wake-ups
-     * whatever it carries, so this caps that cost. A request that finds the shard idle does not wait.
+     * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced
+     * out: by this much for each request in the last one, up to a cap. A lone caller hardly waits, and a
+     * crowd shares the cost.
      */
-    private static final long ROUND_SPACING_NANOS = 2_000_000;
+    private static final long SPACING_PER_REQUEST_NANOS = 1_000_000;
+
+    private static final long MAX_SPACING_NANOS = 5_000_000;
 
     /** An entry that ends with the largest write must still fit into a message. */
     private static final int MAX_WRITE_BYTES = Messenger.MAX_BYTES / 2;
@@ -34,6 +37,7 @@ final class Intake {
     /** Set once this leader has applied all that earlier leaders wrote, and so knows the log's time. */
     private @Nullable LogClock clock;
 
+    private long gathered;
     private long nextRoundAt;
     private boolean timerSet;
     private boolean closed;
@@ -66,10 +70,13 @@ final class Intake {
             request.done().accept(new Reply.Refused(Cause.UNAVAILABLE));
         } else if (!fits || !backlog.admit(request)) {
             request.done().accept(new Reply.Refused(Cause.OVERLOADED));
-        } else if (write) {
-            writes.add(request);
         } else {
-            reads.add(request);
+            gathered++;
+            if (write) {
+                writes.add(request);
+            } else {
+                reads.add(request);
+            }
         }
     }
 
@@ -96,8 +103,9 @@ final class Intake {
             reads.refuseWaiting();
         } else if (writes.canPropose() || reads.needRound()) {
             long now = loop.nanos();
-            if (now - nextRoundAt >= 0) {
-                nextRoundAt = now + ROUND_SPACING_NANOS;
+            if (now - nextRoundAt >= 0 || writes.fillEntry()) {
+                nextRoundAt = now + Math.min(MAX_SPACING_NANOS, gathered * SPACING_PER_REQUEST_NANOS);
+                gathered = 0;
                 writes.propose(clock);
                 reads.beginRound();
             } else if (!timerSet) {

@@ -35,6 +35,7 @@ final class Writes {
     /** How many of the waiting writes did not fit into the last entry. */
     private int passedOver;
 
+    private long waitingBytes;
     private long lastProposedAt;
 
     Writes(Node node, Raft raft, Backlog backlog, ReplicaMetrics metrics) {
@@ -46,6 +47,18 @@ final class Writes {
 
     void add(Request write) {
         waiting.addLast(write);
+        waitingBytes += write.bytes();
+    }
+
+    /** Whether waiting longer would not make the next entry any larger. */
+    boolean fillEntry() {
+        return waitingBytes >= MAX_ENTRY_BYTES;
+    }
+
+    private Request nextWaiting() {
+        Request write = waiting.removeFirst();
+        waitingBytes -= write.bytes();
+        return write;
     }
 
     boolean canPropose() {
@@ -66,7 +79,7 @@ final class Writes {
         Fence fence = new Fence(clock);
         List<Request> requests = new ArrayList<>();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
-            Request write = waiting.removeFirst();
+            Request write = nextWaiting();
             CallContext context = write.call().context();
             long now = node.loop().nanos();
             if (write.expiredAt(now)) {
@@ -106,7 +119,7 @@ final class Writes {
     void refuseWaiting() {
         passedOver = 0;
         while (!waiting.isEmpty()) {
-            backlog.refuse(waiting.removeFirst(), Cause.UNAVAILABLE);
+            backlog.refuse(nextWaiting(), Cause.UNAVAILABLE);
         }
     }
 

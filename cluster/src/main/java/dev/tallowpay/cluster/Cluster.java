@@ -145,7 +145,7 @@ public final class Cluster {
 
     /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
     public void start(Collection<Slot> slots) {
-        Setup.checkShards(folder, topology);
+        DataPlacement.check(folder, topology);
         List<Slot> local = localSlots();
         for (Slot slot : slots) {
             if (!local.contains(slot)) {

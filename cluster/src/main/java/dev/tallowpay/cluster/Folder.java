@@ -42,9 +42,9 @@ record Folder(Path dir) {
         return dir.resolve("link.key");
     }
 
-    /** The number of shards that the data was written with, kept apart from the topology, which users edit. */
-    Path shardsFile() {
-        return dir.resolve("shards");
+    /** The hosts of each group's replicas, kept apart from the topology, which users edit. */
+    Path placement() {
+        return dir.resolve("placement");
     }
 
     KeyFiles authority() {

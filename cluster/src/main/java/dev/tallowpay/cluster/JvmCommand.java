@@ -23,7 +23,9 @@ final class JvmCommand {
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-Dio.netty.leakDetection.level=disabled");
+            "-Dio.netty.leakDetection.level=disabled",
+            // Sampling exemplars takes a thread that wakes 20 times a second.
+            "-Dio.prometheus.metrics.exemplars_enabled=false");
 
     private final Folder folder;
     private final Topology topology;
@@ -59,6 +61,7 @@ final class JvmCommand {
         // Untouched heap costs no memory, so only the young generation, which is all touched, is kept small.
         words.addAll(List.of(
                 "-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m", "-Xmn" + plan.heapMib() / 8 + "m"));
+        words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());
         words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));
         ProcessBuilder command = new ProcessBuilder(words);

@@ -15,7 +15,7 @@ final class Setup {
     static void apply(Folder folder, Topology topology) {
         folder.locked(() -> {
             Processes processes = new Processes(folder);
-            checkShards(folder, topology);
+            DataPlacement.check(folder, topology);
             boolean changed = !folder.initialised() || !folder.topology().equals(topology);
             if (changed && processes.anyRunning()) {
                 throw new InputException(folder.dir() + " is running with another topology; stop it with 'down' first");
@@ -36,23 +36,13 @@ final class Setup {
                 }
             }
             Manifest.write(folder, new Layout(topology, folder.basePort()).slots(), processes);
+            DataPlacement.record(folder, topology);
             if (changed) {
-                folder.writeDurably(folder.shardsFile(), topology.shards() + "\n");
                 // Last, because this file marks the folder as complete.
                 folder.writeDurably(folder.topologyFile(), TopologyWriter.write(topology));
             }
             return topology;
         });
-    }
-
-    /** Callers are placed by the number of shards, so with another number their data would be looked for elsewhere. */
-    static void checkShards(Folder folder, Topology topology) {
-        int existing = folder.text(folder.shardsFile()).map(Integer::parseInt).orElse(topology.shards());
-        if (existing != topology.shards()) {
-            throw new InputException(
-                    "the data in %s is in %d shards and cannot be moved to %d; keep %d store nodes, or use a new folder"
-                            .formatted(folder.dir(), existing, topology.shards(), existing * 3));
-        }
     }
 
     /** Printable, with no line end, so that every tool reads the same bytes from it. */

@@ -11,18 +11,26 @@ import java.util.List;
  * @param retryShare retries that the tier takes for each first attempt
  * @param turnPause how long a busy loop rests between turns, so that the next turn finds a batch
  * @param cpus the CPUs that the tier's nodes are confined to, or empty for all
+ * @param jvmFlags added after the standard ones
  */
-public record TierPlan(int nodes, int spare, int heapMib, double retryShare, Duration turnPause, List<Integer> cpus) {
+public record TierPlan(
+        int nodes,
+        int spare,
+        int heapMib,
+        double retryShare,
+        Duration turnPause,
+        List<Integer> cpus,
+        List<String> jvmFlags) {
 
     public int slots() {
         return nodes + spare;
     }
 
     public TierPlan withNodes(int nodes, int spare) {
-        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus);
+        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus, jvmFlags);
     }
 
     public TierPlan withRetryShare(double retryShare) {
-        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus);
+        return new TierPlan(nodes, spare, heapMib, retryShare, turnPause, cpus, jvmFlags);
     }
 }

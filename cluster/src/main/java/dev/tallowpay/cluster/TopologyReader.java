@@ -110,9 +110,16 @@ final class TopologyReader {
     private static TierPlan tierPlan(Tier tier, YamlValue value, int cores) {
         if (!value.isMap()) {
             return new TierPlan(
-                    nodes(tier, value), 0, DEFAULT_HEAP_MIB, RetryBudget.MAX_SHARE, DEFAULT_TURN_PAUSE, List.of());
+                    nodes(tier, value),
+                    0,
+                    DEFAULT_HEAP_MIB,
+                    RetryBudget.MAX_SHARE,
+                    DEFAULT_TURN_PAUSE,
+                    List.of(),
+                    List.of());
         }
-        YamlMap plan = value.asMap("nodes", "nodes_per_core", "spare", "heap_mib", "retry_share", "turn_pause", "cpus");
+        YamlMap plan = value.asMap(
+                "nodes", "nodes_per_core", "spare", "heap_mib", "retry_share", "turn_pause", "cpus", "jvm_flags");
         if (plan.has("nodes") == plan.has("nodes_per_core")) {
             throw plan.error("needs exactly one of nodes and nodes_per_core");
         }
@@ -127,7 +134,8 @@ final class TopologyReader {
                 plan.optional("heap_mib").map(heap -> heap.asInt(32, 31_000)).orElse(DEFAULT_HEAP_MIB),
                 plan.optional("retry_share").map(TopologyReader::retryShare).orElse(RetryBudget.MAX_SHARE),
                 plan.optional("turn_pause").map(TopologyReader::turnPause).orElse(DEFAULT_TURN_PAUSE),
-                plan.optional("cpus").map(TopologyReader::cpus).orElse(List.of()));
+                plan.optional("cpus").map(TopologyReader::cpus).orElse(List.of()),
+                plan.optional("jvm_flags").map(TopologyReader::jvmFlags).orElse(List.of()));
     }
 
     private static int nodes(Tier tier, YamlValue value) {
@@ -173,6 +181,15 @@ final class TopologyReader {
         return List.copyOf(cpus);
     }
 
+    private static List<String> jvmFlags(YamlValue value) {
+        for (YamlValue flag : value.asList()) {
+            if (!flag.asString().startsWith("-")) {
+                throw flag.error("expected a flag that begins with '-', found '" + flag.asString() + "'");
+            }
+        }
+        return value.asList().stream().map(YamlValue::asString).toList();
+    }
+
     private static List<Host> hosts(YamlValue value) {
         List<Host> hosts = new ArrayList<>();
         value.asEntries().forEach((name, host) -> hosts.add(host(name, host)));
@@ -192,6 +209,9 @@ final class TopologyReader {
     }
 
     private static Host host(String name, YamlValue value) {
+        if (name.codePoints().anyMatch(Character::isWhitespace)) {
+            throw value.error("a host's name cannot have white space in it");
+        }
         if (!value.isMap()) {
             return new Host(name, address(value), Host.LOCAL.tiers());
         }

@@ -61,6 +61,9 @@ final class TopologyWriter {
         if (!plan.cpus().isEmpty()) {
             keys.put("cpus", plan.cpus().stream().map(String::valueOf).collect(Collectors.joining(",")));
         }
+        if (!plan.jvmFlags().isEmpty()) {
+            keys.put("jvm_flags", plan.jvmFlags());
+        }
         return keys;
     }
 

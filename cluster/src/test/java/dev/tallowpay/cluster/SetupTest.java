@@ -73,6 +73,21 @@ class SetupTest {
     }
 
     @Test
+    void aGroupsReplicasMoveOneAtATime() throws IOException {
+        Cluster cluster = Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4"));
+        Files.createDirectory(cluster.dataDir(cluster.slot("store-0")));
+
+        assertThatThrownBy(() -> Cluster.init(dir, onHosts("b: 127.0.0.3, c: 127.0.0.4, a: 127.0.0.2")))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("from [a, b, c] to [b, c, a]");
+        assertThat(Cluster.init(dir, onHosts("a: 127.0.0.9, d: 127.0.0.5, c: 127.0.0.4"))
+                        .slot("store-1")
+                        .host()
+                        .name())
+                .isEqualTo("d");
+    }
+
+    @Test
     void aStrangerWithARecycledPidIsLeftAlone() throws IOException {
         Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
         Slot slot = cluster.slot("store-0");
@@ -96,7 +111,11 @@ class SetupTest {
     }
 
     private Topology onHost(String address) throws IOException {
-        String text = "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {a: " + address + "}}";
+        return onHosts("a: " + address);
+    }
+
+    private Topology onHosts(String hosts) throws IOException {
+        String text = "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {" + hosts + "}}";
         return Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString());
     }
 

@@ -19,7 +19,7 @@ class TopologyTest {
     private static final String THREE_HOSTS = """
         gateway: {nodes: 2, spare: 1, cpus: "0-2,5", retry_share: 0.0001, turn_pause: 1.5ms}
         pricing: 4
-        ledger: 2
+        ledger: {nodes: 2, jvm_flags: ["-XX:TieredStopAtLevel=1"]}
         store: 12
         base_port: 20000
         hosts:

@@ -6,7 +6,6 @@ import dev.tallowpay.harness.history.FinalState;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.Asks.Cursor;
-import dev.tallowpay.harness.load.Asks.Written;
 import dev.tallowpay.harness.load.Batch.Task;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,12 +34,8 @@ final class Audit {
     /** Once every doubted key is closed, nothing that was sent can change the store any more. */
     Stream<Task> keys() {
         return Stream.concat(
-                lane.trail.toClose.stream().map(write -> key(write, true)),
-                lane.trail.toLookUp.stream().map(write -> key(write, false)));
-    }
-
-    private Task key(Written write, boolean close) {
-        return batch -> lane.trail.askAbout(write, close, batch::done, batch::fail);
+                lane.trail.toClose.stream().map(write -> lane.trail.askAbout(write, true)),
+                lane.trail.toLookUp.stream().map(write -> lane.trail.askAbout(write, false)));
     }
 
     /** Reads what is new in each merchant's feed. */

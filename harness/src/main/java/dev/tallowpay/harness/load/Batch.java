@@ -1,51 +1,63 @@
 package dev.tallowpay.harness.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Works through a lane's tasks as fast as the cluster answers, with a bounded number under way. */
+/**
+ * Works through a lane's tasks as fast as the cluster answers.
+ *
+ * <p>A gateway admits retries only in proportion to first attempts, and the harness's own requests get no
+ * favours. So a batch narrows its window at the first refusal, and a task that waits to retry gives its
+ * place to a new one: a window full of retries would have nothing to pay for them.
+ */
 final class Batch {
-    /** Starts small, for a cluster that is cold or tiny, and widens with each answer. */
-    private static final int FIRST_WINDOW = 8;
-
+    private static final int NARROWEST_WINDOW = 4;
     private static final int WIDEST_WINDOW = 512;
-    private static final int ANSWERS_PER_WIDENING = 16;
+    private static final int MAX_SET_BACK = 2_048;
+    private static final double WIDENING_PER_ROUND = 2;
+    private static final double NARROWING = 0.6;
+    private static final long NARROWING_GAP_NANOS = MILLISECONDS.toNanos(20);
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
     /** Ends, later, with one call of {@link #done} or {@link #fail}. */
     interface Task {
         void start(Batch batch);
     }
 
-    private final Lane lane;
+    final Lane lane;
+
     private final Iterator<Task> tasks;
-    private final CompletableFuture<Long> finished = new CompletableFuture<>();
-    private long completed;
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private double window = NARROWEST_WINDOW;
     private int running;
+    private int setBack;
+    private long narrowedAt = System.nanoTime();
+    private long answeredAt = narrowedAt;
 
     private Batch(Lane lane, Iterator<Task> tasks) {
         this.lane = lane;
         this.tasks = tasks;
     }
 
-    /** Completes with the number of tasks, or fails with the first that fails. */
-    static CompletableFuture<Long> run(Lane lane, Stream<Task> tasks) {
+    /** Completes after the last task, or fails with the first that fails. */
+    static CompletableFuture<Void> run(Lane lane, Stream<Task> tasks) {
         Batch batch = new Batch(lane, tasks.iterator());
         batch.fill();
         return batch.finished;
     }
 
     void ask(Ask ask, Consumer<Body> then) {
-        if (!finished.isDone()) {
-            Chore.start(lane, ask, then, this::fail);
-        }
+        new Chore(this, ask, then, () -> {}).fire();
     }
 
     void done() {
         running--;
-        completed++;
         fill();
     }
 
@@ -53,14 +65,32 @@ final class Batch {
         finished.completeExceptionally(new IOException(why));
     }
 
-    private void fill() {
-        long window = Math.min(FIRST_WINDOW + completed / ANSWERS_PER_WIDENING, WIDEST_WINDOW);
-        while (running < window && !finished.isDone() && tasks.hasNext()) {
+    /** A request has failed, for the first time or again. Returns whether it is worth another try. */
+    boolean setBack(boolean first) {
+        long now = System.nanoTime();
+        if (first) {
+            setBack++;
+            if (now - narrowedAt > NARROWING_GAP_NANOS) {
+                narrowedAt = now;
+                window = Math.max(NARROWEST_WINDOW, window * NARROWING);
+            }
+        }
+        return now - answeredAt < PATIENCE_NANOS && !finished.isDone();
+    }
+
+    void answered(boolean wasSetBack) {
+        setBack -= wasSetBack ? 1 : 0;
+        answeredAt = System.nanoTime();
+        window = Math.min(WIDEST_WINDOW, window + WIDENING_PER_ROUND / window);
+    }
+
+    void fill() {
+        while (running - setBack < window && setBack < MAX_SET_BACK && !finished.isDone() && tasks.hasNext()) {
             running++;
             tasks.next().start(this);
         }
         if (running == 0) {
-            finished.complete(completed);
+            finished.complete(null);
         }
     }
 }

@@ -8,7 +8,6 @@ import java.util.random.RandomGenerator;
 
 /** The people behind one lane's share of a stream: they begin requests, and react when one fails. */
 final class Callers {
-    private static final RetryRule NEVER = (_, _, _, _, _, _) -> RetryRule.GIVE_UP;
     private static final long REACTION_NANOS = 1_000_000_000;
 
     final Spell spell;
@@ -48,7 +47,7 @@ final class Callers {
         // A trial measures what the cluster can carry, so nothing may add to the rate that it offers.
         Retrying retrying = spell.counted
                 ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
-                : new RuledRetrying(lane, crowd.population, device, crowd.home(lane, device), plannedAt, NEVER);
+                : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
         Call call = new Call(spell, ask, crowd.population, retrying, extra, ended -> {
             crowd.settle(device, retrying.gateway());
             wants.learn(ended);

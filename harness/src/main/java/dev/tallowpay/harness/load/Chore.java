@@ -14,39 +14,36 @@ import org.jspecify.annotations.Nullable;
 
 /** A request of the harness's own, outside the counted traffic. It is repeated until it is answered. */
 final class Chore extends Timers.Timer implements Exchange {
-    private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
-    private static final long FIRST_WAIT_NANOS = MILLISECONDS.toNanos(20);
+    private static final long FIRST_WAIT_NANOS = MILLISECONDS.toNanos(100);
     private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(600);
 
+    private final Batch batch;
     private final Lane lane;
     private final Ask ask;
-    private final long id;
     private final Consumer<Body> whenAnswered;
-    private final Consumer<String> whenNot;
-    private final long giveUpAt = System.nanoTime() + PATIENCE_NANOS;
+    private final Runnable whenGivenUp;
     private long waitNanos = FIRST_WAIT_NANOS;
     private int gateway;
+    private int failures;
     private @Nullable Runnable abandon;
 
-    private Chore(Lane lane, Ask ask, Consumer<Body> whenAnswered, Consumer<String> whenNot) {
-        this.lane = lane;
+    Chore(Batch batch, Ask ask, Consumer<Body> whenAnswered, Runnable whenGivenUp) {
+        this.batch = batch;
         this.ask = ask;
         this.whenAnswered = whenAnswered;
-        this.whenNot = whenNot;
-        id = lane.newRequestId();
+        this.whenGivenUp = whenGivenUp;
+        lane = batch.lane;
         gateway = lane.homeGateway(lane.random.nextDouble());
-    }
-
-    /** One of the two is called, later. {@code whenNot} is told what went wrong last. */
-    static void start(Lane lane, Ask ask, Consumer<Body> whenAnswered, Consumer<String> whenNot) {
-        new Chore(lane, ask, whenAnswered, whenNot).fire();
     }
 
     @Override
     void fire() {
         if (abandon == null) {
             lane.gateway(gateway).send(this);
+            if (failures == 1) {
+                batch.fill();
+            }
         } else {
             abandon.run();
             again("no answer");
@@ -57,6 +54,8 @@ final class Chore extends Timers.Timer implements Exchange {
     public Outgoing depart(Runnable abandon) {
         this.abandon = abandon;
         lane.timers.set(this, System.nanoTime() + TIMEOUT_NANOS);
+        // A new key each time: none of the harness's own writes minds being made twice.
+        long id = lane.newRequestId();
         return lane.request(ask.caller(), ask.method(), ask.path(), ask.body(false), TraceStamp.uncounted(id))
                 .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? Names.key(id) : null)
                 // It will not keep an appointment, so it must not be given one that a device could use.
@@ -70,6 +69,7 @@ final class Chore extends Timers.Timer implements Exchange {
         if (answer.saysComeBack()) {
             again(answer.status() + " " + body.problem);
         } else if (body.problem.isEmpty() || answer.status() == 402) {
+            batch.answered(failures > 0);
             whenAnswered.accept(body);
         } else {
             fail(answer.status() + " " + body.problem);
@@ -88,18 +88,18 @@ final class Chore extends Timers.Timer implements Exchange {
 
     private void again(String why) {
         abandon = null;
-        long now = System.nanoTime();
-        if (now > giveUpAt) {
+        if (!batch.setBack(++failures == 1)) {
             cancel();
             fail(why);
             return;
         }
         gateway = lane.random.nextInt(lane.gateways());
-        lane.timers.set(this, now + lane.random.nextLong(waitNanos / 2, waitNanos));
+        lane.timers.set(this, System.nanoTime() + lane.random.nextLong(waitNanos / 2, waitNanos));
         waitNanos = Math.min(2 * waitNanos, LONGEST_WAIT_NANOS);
     }
 
     private void fail(String why) {
-        whenNot.accept(ask.method() + " " + ask.path() + " as " + Names.subject(ask.caller()) + " got " + why);
+        whenGivenUp.run();
+        batch.fail(ask.method() + " " + ask.path() + " as " + Names.subject(ask.caller()) + " got " + why);
     }
 }

@@ -38,11 +38,9 @@ final class Lanes {
         return each(question::applyAsLong).stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Runs each lane's tasks to the end, and returns how many there were. */
-    long work(Function<Lane, Stream<Task>> tasks) throws IOException, InterruptedException {
-        return await(lane -> Batch.run(lane, tasks.apply(lane))).stream()
-                .mapToLong(Long::longValue)
-                .sum();
+    /** Runs each lane's tasks to the end. */
+    void work(Function<Lane, Stream<Task>> tasks) throws IOException, InterruptedException {
+        await(lane -> Batch.run(lane, tasks.apply(lane)));
     }
 
     private <T> List<T> await(Function<Lane, CompletableFuture<T>> job) throws IOException, InterruptedException {

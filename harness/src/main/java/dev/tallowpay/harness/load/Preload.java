@@ -2,9 +2,7 @@ package dev.tallowpay.harness.load;
 
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Names;
-import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Batch.Task;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -21,8 +19,7 @@ final class Preload {
     private static final long PAST_CHECKOUTS_PER_SHOPPER = 50;
     private static final int DRAINING_MERCHANTS = 64;
     private static final long DRAIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final Population DRAINERS =
-            new Population("preload", 1, Duration.ofSeconds(60), Duration.ofSeconds(2), new Client.Ours(), Link.IDEAL);
+    private static final Population DRAINERS = Population.ours("preload", 1);
 
     private final Lane lane;
     private final Catalog catalog;
@@ -66,23 +63,26 @@ final class Preload {
                 .reduce(IntStream.empty(), IntStream::concat)
                 .filter(shopper ->
                         Math.floorMod(Catalog.scramble(~shopper), 1_000_000) < market.nearlyEmptyShare() * 1e6)
-                .mapToObj(shopper -> batch -> drain(spell, shopper, batch));
+                .mapToObj(shopper -> batch -> drain(spell, shopper, batch, 0));
     }
 
-    private void drain(Spell spell, int shopper, Batch batch) {
+    /** Each try has a key of its own. If one in doubt went through after all, the next is declined. */
+    private void drain(Spell spell, int shopper, Batch batch, int failures) {
         int merchant = Names.merchant(Names.index(shopper) % Math.min(catalog.merchants(), DRAINING_MERCHANTS));
         Ask ask = lane.asks.checkoutOfOne(shopper, merchant, catalog.products(), drainPrice);
-        RetryRule persist = (_, _, _, _, _, random) -> random.nextLong(DRAIN_RETRY_NANOS);
-        int home = lane.homeGateway(lane.random.nextDouble());
-        Retrying retrying = new RuledRetrying(lane, DRAINERS, 0, home, System.nanoTime(), persist);
-        Call call = new Call(spell, ask, DRAINERS, retrying, Call.Extra.NONE, ended -> {
-            if (ended.result == Said.APPLIED) {
+        long at = System.nanoTime() + (failures == 0 ? 0 : DRAIN_RETRY_NANOS);
+        Retrying once = RuledRetrying.never(lane, DRAINERS, lane.random.nextInt(lane.gateways()), at);
+        Call call = new Call(spell, ask, DRAINERS, once, Call.Extra.NONE, ended -> {
+            if (ended.answer != null) {
+                batch.answered(failures > 0);
                 batch.done();
+            } else if (batch.setBack(failures == 0)) {
+                drain(spell, shopper, batch, failures + 1);
             } else {
-                batch.fail("the checkout that empties the account of " + Names.subject(shopper) + " was not applied");
+                batch.fail("the checkout that empties the account of " + Names.subject(shopper) + " got no answer");
             }
         });
-        call.fire();
+        lane.timers.set(call, at);
     }
 
     Stream<Task> pastCheckouts() {

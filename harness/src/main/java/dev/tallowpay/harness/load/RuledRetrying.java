@@ -54,6 +54,11 @@ final class RuledRetrying implements Retrying {
         giveUpAt = now + population.patience().toNanos();
     }
 
+    /** One attempt, at whichever gateway takes a connection. */
+    static Retrying never(Lane lane, Population population, int home, long now) {
+        return new RuledRetrying(lane, population, 0, home, now, (_, _, _, _, _, _) -> RetryRule.GIVE_UP);
+    }
+
     private static RetryRule schedule(Client.Foreign client) {
         return (_, attempts, _, hintNanos, _, random) -> {
             if (attempts > client.retryAfter().size()) {

@@ -6,10 +6,12 @@ import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Asks.Written;
+import dev.tallowpay.harness.load.Batch.Task;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What a lane's finished calls leave for the audit to look at. It also closes a few doubted keys at
@@ -71,30 +73,29 @@ final class Trail {
                 && System.nanoTime() - lastEarlyCloseAt > EARLY_CLOSE_GAP_NANOS) {
             lastEarlyCloseAt = System.nanoTime();
             earlyCloses++;
-            askAbout(write, true, () -> earlyCloses--, _ -> earlyCloses--);
+            Batch.run(lane, Stream.of(askAbout(write, true))).whenComplete((_, _) -> earlyCloses--);
         }
     }
 
     /** Looks up or closes a key, and records the answer or its absence. */
-    void askAbout(Written write, boolean close, Runnable whenAnswered, Consumer<String> whenNot) {
-        KeyState.Builder state = KeyState.newBuilder()
-                .setId(write.id())
-                .setShopper(write.shopper())
-                .setClosing(close)
-                .setAskedUs(lane.world.micros(System.nanoTime()));
-        Runnable record = () -> lane.history.add(
+    Task askAbout(Written write, boolean close) {
+        return batch -> {
+            KeyState.Builder state = KeyState.newBuilder()
+                    .setId(write.id())
+                    .setShopper(write.shopper())
+                    .setClosing(close)
+                    .setAskedUs(lane.world.micros(System.nanoTime()));
+            Consumer<Body> answered = body -> {
+                record(state.setState(body.state)
+                        .setDecidedBy(Names.attemptNumber(Names.key(write.id()), body.requestId)));
+                batch.done();
+            };
+            new Chore(batch, lane.asks.key(write, close), answered, () -> record(state)).fire();
+        };
+    }
+
+    private void record(KeyState.Builder state) {
+        lane.history.add(
                 state.setAnsweredUs(lane.world.micros(System.nanoTime())).build());
-        Chore.start(
-                lane,
-                lane.asks.key(write, close),
-                body -> {
-                    state.setState(body.state).setDecidedBy(Names.attemptNumber(Names.key(write.id()), body.requestId));
-                    record.run();
-                    whenAnswered.run();
-                },
-                why -> {
-                    record.run();
-                    whenNot.accept(why);
-                });
     }
 }

@@ -9,7 +9,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -18,6 +21,8 @@ import javax.net.ssl.SSLContext;
  * mistake of the user's and {@link ClusterException} for anything else.
  */
 public final class Cluster {
+    private static final Duration UP_LIMIT = Duration.ofMinutes(3);
+
     private final Folder folder;
     private final Topology topology;
     private final Function<Slot, Launch> launches;
@@ -85,9 +90,7 @@ public final class Cluster {
 
     /** The slots whose processes run on this machine. */
     public List<Slot> localSlots() {
-        return slots().stream()
-                .filter(slot -> host.map(slot.host().name()::equals).orElse(true))
-                .toList();
+        return slots().stream().filter(this::isLocal).toList();
     }
 
     public Slot slot(String name) {
@@ -137,34 +140,27 @@ public final class Cluster {
 
     /** Launches this machine's stopped nodes, spares aside, and returns when every shard takes writes. */
     public void up() {
-        try (Ports.Lease lease = folder.locked(this::claimPorts)) {
-            start(localSlots().stream().filter(slot -> !slot.spare()).toList());
-            awaitReady(Duration.ofMinutes(3));
+        // Ports are chosen and used under one hold of the lock, or a second `up` could move them in between.
+        Ports.Lease lease = folder.locked(() -> {
+            Ports.Lease claimed = claimPorts();
+            launch(slot -> !slot.spare());
+            return claimed;
+        });
+        try (lease) {
+            awaitReady(UP_LIMIT);
         }
     }
 
     /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
     public void start(Collection<Slot> slots) {
-        DataPlacement.check(folder, topology);
-        List<Slot> local = localSlots();
         for (Slot slot : slots) {
-            if (!local.contains(slot)) {
+            if (!isLocal(slot)) {
                 throw new InputException(
                         slot.name() + " belongs on host " + slot.host().name() + "; start it there");
             }
         }
-        folder.locked(() -> {
-            host.ifPresent(folder::setHost);
-            NodeConfigs.write(folder, topology, layout, slots);
-            processes.awaitDying(slots);
-            JvmCommand command = new JvmCommand(folder, topology);
-            slots.parallelStream()
-                    .distinct()
-                    .filter(slot -> pid(slot).isEmpty())
-                    .forEach(slot -> processes.launch(List.of(slot), command.of(slot, launches.apply(slot))));
-            Manifest.write(folder, slots(), processes);
-            return slots;
-        });
+        Set<String> names = slots.stream().map(Slot::name).collect(Collectors.toSet());
+        folder.locked(() -> launch(slot -> names.contains(slot.name())));
     }
 
     /** Returns when this machine's nodes, spares aside, are ready and every shard takes writes. */
@@ -206,7 +202,26 @@ public final class Cluster {
         Ports.Lease lease =
                 pinned ? new Ports.Lease(basePort, List.of()) : Ports.lease(Layout.portCount(topology), basePort);
         folder.setBasePort(lease.basePort());
-        layout = new Layout(topology, lease.basePort());
         return lease;
+    }
+
+    /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
+    private List<Slot> launch(Predicate<Slot> chosen) {
+        DataPlacement.check(folder, topology);
+        host.ifPresent(folder::setHost);
+        layout = new Layout(topology, folder.basePort());
+        List<Slot> wanted = localSlots().stream().filter(chosen).toList();
+        processes.awaitDying(wanted);
+        List<Slot> stopped = wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
+        NodeConfigs.write(folder, topology, layout, stopped);
+        JvmCommand command = new JvmCommand(folder, topology);
+        stopped.parallelStream()
+                .forEach(slot -> processes.launch(List.of(slot), command.of(slot, launches.apply(slot))));
+        Manifest.write(folder, slots(), processes);
+        return stopped;
+    }
+
+    private boolean isLocal(Slot slot) {
+        return host.map(slot.host().name()::equals).orElse(true);
     }
 }

@@ -1,0 +1,165 @@
+package dev.tallowpay.harness.load;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.HistoryReader;
+import dev.tallowpay.harness.history.HistoryWriter.Section;
+import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.harness.history.LoadLog;
+import dev.tallowpay.harness.history.Part;
+import dev.tallowpay.harness.history.Request;
+import dev.tallowpay.harness.load.LoadGenerator.Settings;
+import dev.tallowpay.harness.load.MockGateway.Reply;
+import dev.tallowpay.harness.load.MockGateway.Seen;
+import dev.tallowpay.policies.record.HarnessClock;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LoadGeneratorTest {
+    private static final Duration DURATION = Duration.ofMillis(500);
+    private static final Population OURS = Population.ours("ours", 1_000);
+    private static final Reply DECLINED = new Reply(402, Map.of("outcome", "not_applied"), "{}");
+    private static final Reply BOOKED = new Reply(
+            503, Map.of("outcome", "refused", "retry-after", "1", "retry-after-ms", "300", "retry-ticket", "t1"), "{}");
+
+    @TempDir
+    Path folder;
+
+    /** Returns the requests that were planned within the workload's duration. */
+    private List<Request> run(Stream stream, URI... gateways) throws IOException, InterruptedException {
+        Part part = new Part(Files.createTempDirectory(folder, "run"), 0);
+        Workload workload = new Workload(7, DURATION, new Market(3, 100, 0, 0, 0), List.of(stream));
+        Settings settings = new Settings(part, 1, HarnessClock.anchor(0), null, _ -> {});
+        try (LoadGenerator generator =
+                LoadGenerator.open(new Target(List.of(gateways), new byte[32], 0, null), workload, settings)) {
+            generator.run(Instant.now(), () -> false);
+            generator.audit();
+        }
+        long endUs = Json.read(part.loadLog(), LoadLog.class).startUs() + DURATION.toNanos() / 1_000 - 1;
+        List<Request> requests = new ArrayList<>();
+        for (Path file : HistoryReader.files(part, Section.REQUESTS)) {
+            HistoryReader.read(file, entry -> requests.add(entry.getRequest()));
+        }
+        requests.removeIf(request -> request.getPlannedUs() >= endUs);
+        assertThat(requests).isNotEmpty();
+        return requests;
+    }
+
+    private static Stream checkouts(Population population) {
+        return Stream.steady("checkouts", population, 200, Mix.CHECKOUT);
+    }
+
+    private static Collection<List<Seen>> byKey(MockGateway gateway) {
+        return gateway.checkouts().stream()
+                .collect(groupingBy(seen -> seen.headers().get("idempotency-key")))
+                .values();
+    }
+
+    @Test
+    void ourClientKeepsItsAppointmentWhileTheOrganicLoadGoesOn() throws Exception {
+        try (MockGateway gateway =
+                new MockGateway(seen -> seen.headers().contains("retry-ticket") ? DECLINED : BOOKED)) {
+            List<Request> requests = run(checkouts(OURS), gateway.url());
+
+            assertThat(requests)
+                    .allSatisfy(request -> assertThat(request.getAttemptsList())
+                            .map(Attempt::getStatus)
+                            .containsExactly(503, 402));
+            assertThat(byKey(gateway)).hasSizeGreaterThan(requests.size());
+            assertThat(byKey(gateway))
+                    .filteredOn(sends -> sends.size() > 1)
+                    .isNotEmpty()
+                    .allSatisfy(sends -> {
+                        assertThat(sends)
+                                .map(seen -> seen.headers().get("attempt"))
+                                .containsExactly("1", "2");
+                        assertThat(sends.getLast().body())
+                                .isEqualTo(sends.getFirst().body());
+                        assertThat(sends.getLast().at() - sends.getFirst().at()).isGreaterThanOrEqualTo(300_000_000);
+                    });
+        }
+    }
+
+    @Test
+    void aForeignClientFollowsItsScheduleUnmarkedOnNewConnections() throws Exception {
+        Duration wait = Duration.ofMillis(50);
+        Client rude = new Client.Foreign(List.of(wait, wait), 0, false, false, false, true, 0, 0, false);
+        Population foreign = new Population("foreign", 100, OURS.patience(), OURS.deadline(), rude, Link.IDEAL);
+        try (MockGateway gateway = new MockGateway(_ -> BOOKED)) {
+            assertThat(run(checkouts(foreign), gateway.url())).allMatch(request -> request.getAttemptsCount() == 3);
+
+            assertThat(gateway.checkouts()).map(Seen::connection).doesNotHaveDuplicates();
+            assertThat(gateway.checkouts())
+                    .flatMap(seen -> seen.headers().names())
+                    .doesNotContain("attempt", "deadline-ms", "patience-ms", "retry-ticket");
+        }
+    }
+
+    @Test
+    void aSeedGivesTheSameRequestsWhateverTheAnswers() throws Exception {
+        List<Set<Request>> runs = new ArrayList<>();
+        for (Reply first : List.of(DECLINED, BOOKED)) {
+            try (MockGateway gateway =
+                    new MockGateway(seen -> seen.headers().contains("retry-ticket") ? DECLINED : first)) {
+                Set<Request> asked = new HashSet<>();
+                for (Request request : run(checkouts(OURS), gateway.url())) {
+                    asked.add(request.toBuilder()
+                            .clearAttempts()
+                            .clearId()
+                            .clearPlannedUs()
+                            .clearLagUs()
+                            .build());
+                }
+                runs.add(asked);
+            }
+        }
+        assertThat(runs.getFirst()).hasSizeGreaterThan(50).isEqualTo(runs.getLast());
+    }
+
+    @Test
+    void aSilentGatewaySlowsNobodyAndWarnsNobodyOff() throws Exception {
+        Population brief =
+                new Population("brief", 100, Duration.ofSeconds(2), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+        Shape large = new Shape(0, 0, 0, 0, 100, 100, 20);
+        Stream stream =
+                new Stream("large", brief, new Arrivals.Poisson(Rate.steady(200)), Mix.CHECKOUT, large, KeyMisuse.NONE);
+        try (MockGateway gateway = new MockGateway(_ -> null)) {
+            List<Request> requests = run(stream, gateway.url());
+
+            assertThat(requests)
+                    .hasSizeGreaterThan(50)
+                    .allMatch(request -> request.getAttempts(0).getStatus() == 0);
+            assertThat(gateway.checkouts()).hasSizeGreaterThanOrEqualTo(requests.size());
+        }
+    }
+
+    @Test
+    void failingToConnectIsNoAttempt() throws Exception {
+        try (MockGateway alive = new MockGateway(_ -> DECLINED)) {
+            MockGateway dead = new MockGateway(_ -> DECLINED);
+            URI nobodyThere = dead.url();
+            dead.close();
+
+            assertThat(run(checkouts(OURS), nobodyThere, alive.url()))
+                    .allSatisfy(request -> assertThat(request.getAttemptsList())
+                            .map(Attempt::getGateway)
+                            .containsExactly(1));
+        }
+    }
+}

@@ -46,6 +46,11 @@ public final class Drill {
         }
     }
 
+    /** Whether the scenario gives any rate as a share of capacity. */
+    public static boolean needsCapacity(DrillOptions options) throws IOException {
+        return scenario(options).needsCapacity();
+    }
+
     /** The product's capacity for the scenario's mix, whatever the policy: rivals face the same load. */
     public static double capacityFor(DrillOptions options, Consumer<String> notes)
             throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package dev.tallowpay.harness.drill;
 import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.harness.report.ReportPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Reports {
     public static Report check(List<Path> records, Path out) throws IOException {
         Report report = Checker.check(records);
         Json.write(out.resolve(JSON), report);
+        ReportPage.write(report, out.resolve(HTML));
         return report;
     }
 }

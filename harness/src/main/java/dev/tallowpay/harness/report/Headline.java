@@ -1,0 +1,73 @@
+package dev.tallowpay.harness.report;
+
+import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.check.Report.FaultResult;
+import dev.tallowpay.harness.check.Status;
+import dev.tallowpay.rpc.Tier;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The few figures by which a run is told apart from another. With several faults, each is the worst. */
+record Headline(Report run) {
+    String recovery() {
+        List<FaultResult> ended =
+                run.faults().stream().filter(fault -> fault.endS() != null).toList();
+        if (ended.isEmpty()) {
+            return Text.NONE;
+        }
+        return seconds(ended.stream()
+                .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY))
+                .max()
+                .orElseThrow());
+    }
+
+    static String recovery(FaultResult fault) {
+        if (fault.recoveryS() == null) {
+            return fault.endS() == null ? Text.NONE : seconds(Double.POSITIVE_INFINITY);
+        }
+        return seconds(fault.recoveryS());
+    }
+
+    private static String seconds(double recoveryS) {
+        return Double.isFinite(recoveryS) ? Text.format("%.1f s", recoveryS) : "not in this run";
+    }
+
+    String finished() {
+        return Text.share(run.faults().stream()
+                .map(FaultResult::checkoutsFinishedShare)
+                .filter(Objects::nonNull)
+                .min(Double::compare)
+                .orElse(null));
+    }
+
+    String amplification() {
+        return run.amplification().values().stream()
+                .max(Double::compare)
+                .map(Text::ratio)
+                .orElse(Text.NONE);
+    }
+
+    String busiestTier() {
+        return run.amplification().entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElse("any tier");
+    }
+
+    String promisesHeld() {
+        long held = run.promises().values().stream().filter(Status.HELD::equals).count();
+        return held + " of " + run.promises().size();
+    }
+
+    String setting() {
+        String nodes = Arrays.stream(Tier.values())
+                .map(tier -> run.nodes().getOrDefault(tier.label(), 0) + " " + tier.label())
+                .collect(Collectors.joining(", "));
+        return Text.format(
+                "%s requests/s from %s devices; %s nodes; seed %d",
+                Text.count(run.offeredPerS()), Text.count((double) run.devices()), nodes, run.seed());
+    }
+}

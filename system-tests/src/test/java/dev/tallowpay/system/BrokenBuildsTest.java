@@ -1,0 +1,74 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.check.Status;
+import dev.tallowpay.harness.history.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The checker can fail: for each promise, a real drill catches a build that was broken on purpose. */
+class BrokenBuildsTest {
+    private static final String SCENARIO = """
+            topology: tiny
+            warm_up: 6s
+            duration: %s
+            streams:
+              checkouts: {mix: checkout, rate: 500, keys: {replayed: 0.01}}
+            faults:
+              - {id: fault, at: 3s, %s}
+            """;
+    private static final String LEDGER_STALL = "kind: freeze, target: {tier: ledger}, for: 4s";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void acknowledgingBeforeTheSyncLosesWritesWithThePower() throws IOException {
+        Shell.require("cc");
+        assertCaught("broken-ack-before-sync", "durable_once", "20s", "kind: power_loss, target: {tier: store}, for: 1s");
+    }
+
+    @Test
+    void skippingTheKeyCheckChargesTwice() throws IOException {
+        assertCaught("broken-no-key-check", "durable_once", "19s", LEDGER_STALL);
+    }
+
+    @Test
+    void callingATimeoutRefusedIsProvedWrongByALateCommit() throws IOException {
+        Shell.require("cc");
+        assertCaught("broken-timeout-refused", "refusal_final", "19s", "kind: stalled_sync, target: {tier: store}, for: 4s");
+    }
+
+    @Test
+    void retryingInAnInnerTierMultipliesTheLoad() throws IOException {
+        assertCaught("broken-inner-retry", "amplification", "19s", LEDGER_STALL);
+    }
+
+    @Test
+    void relativeDeadlinesComeBackToLifeAfterAFreeze() throws IOException {
+        assertCaught("broken-relative-deadlines", "no_expired_work", "19s", LEDGER_STALL);
+    }
+
+    @Test
+    void aBreakerThatStaysOpenOutlastsTheFault() throws IOException {
+        assertCaught("broken-slow-breaker", "recovery", "34s", LEDGER_STALL);
+    }
+
+    private void assertCaught(String policy, String promise, String duration, String fault) throws IOException {
+        Path scenario = Files.writeString(dir.resolve("scenario.yaml"), SCENARIO.formatted(duration, fault));
+        Path out = dir.resolve("out");
+
+        Shell.Result drill = Shell.tallowpay("drill", scenario, "--out", out, "--policy", policy);
+
+        assertThat(drill.exitCode()).as("exit code after:%n%s%n%s", drill.out(), drill.err()).isEqualTo(1);
+        assertThat(Json.read(out.resolve("report.json"), Report.class).promises())
+                .as(drill.out())
+                .containsEntry(promise, Status.BROKEN);
+        assertThat(out.resolve("report.html")).content().contains("badge broken", "--policy " + policy);
+    }
+}

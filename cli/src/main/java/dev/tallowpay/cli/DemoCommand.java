@@ -16,7 +16,9 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", description = "Freezes the ledger for 4 s under load, and shows the result beside naive retries.")
+@Command(
+        name = "demo",
+        description = "Freezes the ledger for 4 s under load, and shows the result beside naive retries.")
 final class DemoCommand implements Callable<Integer> {
     /** Below this, the 15 processes of {@code small} would mostly wait for each other. */
     private static final int CORES_FOR_SMALL = 12;

@@ -13,15 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The checker can fail: for each promise, a real drill catches a build that was broken on purpose. */
 class BrokenBuildsTest {
-    private static final String SCENARIO = """
-            topology: tiny
-            warm_up: 6s
-            duration: %s
-            streams:
-              checkouts: {mix: checkout, rate: 500, keys: {replayed: 0.01}}
-            faults:
-              - {id: fault, at: 3s, %s}
-            """;
     private static final String LEDGER_STALL = "kind: freeze, target: {tier: ledger}, for: 4s";
 
     @TempDir
@@ -30,7 +21,8 @@ class BrokenBuildsTest {
     @Test
     void acknowledgingBeforeTheSyncLosesWritesWithThePower() throws IOException {
         Shell.require("cc");
-        assertCaught("broken-ack-before-sync", "durable_once", "20s", "kind: power_loss, target: {tier: store}, for: 1s");
+        assertCaught(
+                "broken-ack-before-sync", "durable_once", "20s", "kind: power_loss, target: {tier: store}, for: 1s");
     }
 
     @Test
@@ -41,7 +33,8 @@ class BrokenBuildsTest {
     @Test
     void callingATimeoutRefusedIsProvedWrongByALateCommit() throws IOException {
         Shell.require("cc");
-        assertCaught("broken-timeout-refused", "refusal_final", "19s", "kind: stalled_sync, target: {tier: store}, for: 4s");
+        assertCaught(
+                "broken-timeout-refused", "refusal_final", "19s", "kind: stalled_sync, target: {tier: store}, for: 4s");
     }
 
     @Test
@@ -60,12 +53,22 @@ class BrokenBuildsTest {
     }
 
     private void assertCaught(String policy, String promise, String duration, String fault) throws IOException {
-        Path scenario = Files.writeString(dir.resolve("scenario.yaml"), SCENARIO.formatted(duration, fault));
+        Path scenario = Files.writeString(dir.resolve("scenario.yaml"), """
+                topology: tiny
+                warm_up: 6s
+                duration: %s
+                streams:
+                  checkouts: {mix: checkout, rate: 500, keys: {replayed: 0.01}}
+                faults:
+                  - {id: fault, at: 3s, %s}
+                """.formatted(duration, fault));
         Path out = dir.resolve("out");
 
         Shell.Result drill = Shell.tallowpay("drill", scenario, "--out", out, "--policy", policy);
 
-        assertThat(drill.exitCode()).as("exit code after:%n%s%n%s", drill.out(), drill.err()).isEqualTo(1);
+        assertThat(drill.exitCode())
+                .as("exit code after:%n%s%n%s", drill.out(), drill.err())
+                .isEqualTo(1);
         assertThat(Json.read(out.resolve("report.json"), Report.class).promises())
                 .as(drill.out())
                 .containsEntry(promise, Status.BROKEN);

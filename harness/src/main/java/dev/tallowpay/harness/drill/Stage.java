@@ -11,11 +11,11 @@ import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.load.LoadGenerator;
 import dev.tallowpay.harness.load.Target;
 import dev.tallowpay.harness.load.Workload;
+import dev.tallowpay.harness.rivals.RivalDevices;
 import dev.tallowpay.policies.HarnessSettings;
 import dev.tallowpay.policies.PolicyName;
 import dev.tallowpay.policies.record.HarnessClock;
 import dev.tallowpay.rpc.Tier;
-import dev.tallowpay.harness.rivals.RivalDevices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +67,8 @@ final class Stage implements AutoCloseable {
 
     /** @param loadParts how many machines share the workload */
     LoadGenerator generator(Workload workload, int loadParts, Consumer<String> notes) throws IOException {
-        return LoadGenerator.open(target(), workload, new LoadGenerator.Settings(part, loadParts, clock, RivalDevices.of(policy), notes));
+        return LoadGenerator.open(
+                target(), workload, new LoadGenerator.Settings(part, loadParts, clock, RivalDevices.of(policy), notes));
     }
 
     Target target() {

@@ -28,12 +28,17 @@ record Chart(
 
     static Chart linear(String title, Report run, List<Line> lines, String suffix, @Nullable Double limit) {
         double highest = Math.max(highest(lines), Objects.requireNonNullElse(limit, 0.0) * 1.1);
-        return new Chart(title, run, lines, Axis.linear(highest, GRID_INTERVALS), suffix, limit);
+        return new Chart(title, run, lines, axisFor(highest), suffix, limit);
+    }
+
+    static Axis axisFor(double highest) {
+        return Axis.linear(highest, GRID_INTERVALS);
     }
 
     static double highest(List<Line> lines) {
         return lines.stream()
                 .flatMapToDouble(line -> Arrays.stream(line.points(MAX_POINTS)))
+                .filter(Double::isFinite)
                 .max()
                 .orElse(0);
     }
@@ -55,12 +60,13 @@ record Chart(
     /** The content of an {@code svg} element that is the plot area; the axes' labels lie outside it. */
     Html plot() {
         return Html.of(
-                "%s%s%s<svg viewBox='0 0 1000 1000' preserveAspectRatio='none' overflow='visible'>%s</svg>%s",
+                "%s%s%s<svg viewBox='0 0 1000 1000' preserveAspectRatio='none' overflow='visible'>%s</svg>%s%s",
                 Html.join(run.faults().stream().map(this::shade)),
                 Html.join(axis.ticks().mapToObj(this::gridLine)),
                 timeLabels(),
                 Html.join(lines.stream().map(this::path)),
-                limit == null ? Html.EMPTY : limitLine(limit));
+                limit == null ? Html.EMPTY : limitLine(limit),
+ overshoot());
     }
 
     double spanS() {
@@ -109,14 +115,22 @@ record Chart(
         double width = 1000 * line.values().length * run.series().stepS() / spanS() / points.length;
         StringBuilder path = new StringBuilder();
         for (int i = 0; i < points.length; i++) {
-            path.append(Text.format("%.1f,%.0f ", (i + 0.5) * width, 10 * down(points[i])));
+            if (!Double.isNaN(points[i])) {
+                char pen = i == 0 || Double.isNaN(points[i - 1]) ? 'M' : 'L';
+                path.append(Text.format("%c%.1f,%.0f", pen, (i + 0.5) * width, 10 * down(points[i])));
+            }
         }
         Html fill = line.style().contains("area")
-                ? Html.of(
-                        "<polygon class='fill %s' points='%s,1000 %s%s,1000'/>",
-                        line.style(), width / 2, path, (points.length - 0.5) * width)
+                ? Html.of("<path class='fill %s' d='%sV1000H%sZ'/>", line.style(), path, width / 2)
                 : Html.EMPTY;
-        return Html.of("%s<polyline class='line %s' points='%s'/>", fill, line.style(), path);
+        return Html.of("%s<path class='line %s' d='%s'/>", fill, line.style(), path);
+    }
+
+    private Html overshoot() {
+        double peak = highest(lines);
+        return peak <= axis.top()
+                ? Html.EMPTY
+                : Html.of("<text class='value' x='100%%' y='-5'>cut off; peak %s</text>", Text.brief(peak) + suffix);
     }
 
     private double across(double seconds) {

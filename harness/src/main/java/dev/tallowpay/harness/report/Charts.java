@@ -12,6 +12,8 @@ import java.util.function.Function;
 final class Charts {
     static final double AMPLIFICATION_LIMIT = 1.2;
 
+    private static final double GOODPUT_HEADROOM = 1.4;
+
     private Charts() {}
 
     static Chart goodput(Report run) {
@@ -19,12 +21,19 @@ final class Charts {
         List<Line> lines = List.of(
                 Line.rate("good answers", "good area", series.goodputPerS()),
                 Line.rate("organic requests", "plain dashed", series.offeredPerS()));
-        return Chart.linear("Goodput per second", run, lines, "", null);
+        // A backlog that is answered in one burst would flatten everything else.
+        double organic = Chart.highest(List.of(lines.getLast()));
+        Axis axis = Chart.axisFor(Math.min(Chart.highest(lines), GOODPUT_HEADROOM * organic));
+        return new Chart("Goodput per second", run, lines, axis, "", null);
     }
 
+    /** Each 1 s window is drawn at its end, so that no effect appears before its cause. */
     static Chart amplification(Report run) {
-        return Chart.linear(
-                "Attempts per organic request", run, byTier(run.series().amplification()), "x", AMPLIFICATION_LIMIT);
+        int window = (int) Math.round(1 / run.series().stepS());
+        List<Line> lines = byTier(run.series().amplification()).stream()
+                .map(line -> line.delayed(window))
+                .toList();
+        return Chart.linear("Attempts per request", run, lines, "x", AMPLIFICATION_LIMIT);
     }
 
     static Chart attempts(Report run) {
@@ -43,8 +52,8 @@ final class Charts {
 
     static Chart latency(Report run) {
         List<Line> lines = List.of(
-                Line.peaks("p99", "pricing", run.series().p99Ms()),
-                Line.rate("p50", "gateway", run.series().p50Ms()));
+                Line.peaks("p99", "pricing", run.series().p99Ms()).withGapsAtZero(),
+                Line.rate("p50", "gateway", run.series().p50Ms()).withGapsAtZero());
         return new Chart("Latency of good answers, ms", run, lines, Axis.powersOfTen(Chart.highest(lines)), "", null);
     }
 
@@ -52,7 +61,7 @@ final class Charts {
         List<Line> lines = byTier(run.series().concurrencyLimit()).stream()
                 .filter(line -> Chart.highest(List.of(line)) > 0)
                 .toList();
-        return Chart.linear("Concurrency limit for payments, summed over the tier", run, lines, "", null);
+        return Chart.linear("Concurrency limit, payments", run, lines, "", null);
     }
 
     /** One kind of chart for several runs, all on the tallest one's scale. */

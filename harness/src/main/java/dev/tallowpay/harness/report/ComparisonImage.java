@@ -13,7 +13,7 @@ public final class ComparisonImage {
     private static final int AXIS = 56;
     private static final int PLOT_WIDTH = 360;
     private static final int PLOT_HEIGHT = 110;
-    private static final int HEIGHT = 456;
+    private static final int HEIGHT = 466;
     private static final int KEY_GAP = 5;
 
     private ComparisonImage() {}
@@ -34,7 +34,7 @@ public final class ComparisonImage {
                     headline.finished(),
                     headline.amplification(),
                     chart(goodput.get(i), 82),
-                    chart(amplification.get(i), 256)));
+                    chart(amplification.get(i), 266)));
         }
         Report first = runs.getFirst();
         Html image = Html.of(
@@ -54,7 +54,8 @@ public final class ComparisonImage {
 
     private static Html chart(Chart chart, int y) {
         Html keys = Html.join(chart.lines().stream()
-                .map(line -> Html.of("<tspan class='named %s' dx='%s'>%s</tspan>", line.style(), KEY_GAP, line.label())));
+                .map(line ->
+                        Html.of("<tspan class='named %s' dx='%s'>%s</tspan>", line.style(), KEY_GAP, line.label())));
         return Html.of(
                 "<text x='20' y='%s'><tspan class='name'>%s</tspan>%s</text>"
                         + "<svg x='%s' y='%s' width='%s' height='%s' overflow='visible'>%s</svg>",

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The same drill under several policies, on shared scales. Each links to its report in {@code POLICY/}. */
+/** The same drill under several policies. Each links to its report in {@code POLICY/}. */
 public final class ComparisonPage {
     private ComparisonPage() {}
 
@@ -26,9 +26,9 @@ public final class ComparisonPage {
                 List.of("Policy", "Verdict", "Recovery", "Checkouts finished", "Worst load", "Refusal p99", "Warm p99"),
                 runs.stream().map(ComparisonPage::row));
         List<Chart> goodput = Charts.onOneScale(runs, Charts::goodput);
-        List<Chart> amplification = Charts.onOneScale(runs, Charts::amplification);
-        Stream<Html> sections =
-                IntStream.range(0, runs.size()).mapToObj(i -> section(runs.get(i), goodput.get(i), amplification.get(i)));
+        List<Chart> amplification = runs.stream().map(Charts::amplification).toList();
+        Stream<Html> sections = IntStream.range(0, runs.size())
+                .mapToObj(i -> section(runs.get(i), goodput.get(i), amplification.get(i)));
         Html body = Html.of("%s%s%s", header, table, Html.join(sections));
         Files.writeString(
                 file, Html.page(first.scenario() + " under each policy", body).toString());

@@ -64,7 +64,7 @@ public final class ReportPage {
 
     static Html voidNotices(Report run) {
         return Html.join(run.voidCauses().stream()
-                        .map(cause -> Html.of("<p class='notice'>This run proves nothing: %s</p>", cause)));
+                .map(cause -> Html.of("<p class='notice'>This run proves nothing: %s</p>", cause)));
     }
 
     private static Html tile(String figure, String meaning) {
@@ -78,13 +78,9 @@ public final class ReportPage {
     }
 
     private Html finding(Finding finding) {
-        Html evidence = finding.status() != Status.BROKEN
+        Html evidence = finding.status() != Status.BROKEN || finding.evidence().isEmpty()
                 ? Html.EMPTY
-                : Html.of(
-                        "<pre>%s</pre>",
-                        String.join("\n", finding.evidence())
-                                .concat("\n\nReplay: " + run.replay())
-                                .strip());
+                : Html.of("<pre class='evidence'>%s\n\nReplay: %s</pre>", String.join("\n", finding.evidence()), run.replay());
         return Html.of(
                 "<div class='finding'><div>%s</div><code>%s</code>"
                         + "<div>%s<div class='quiet'>Limit: %s</div></div>%s</div>",

@@ -26,7 +26,11 @@ public final class TerminalCharts {
     public String sideBySide(Report left, Report right) {
         List<Report> runs = List.of(left, right);
         return panel("Good answers per second", "", runs, TerminalCharts::goodput)
-                + panel("Attempts per organic request, at the busiest tier (limit 1.2x)", "x", runs, TerminalCharts::load);
+                + panel(
+                        "Attempts per organic request, at the busiest tier (limit 1.2x)",
+                        "x",
+                        runs,
+                        TerminalCharts::load);
     }
 
     private static double[] goodput(Report run) {
@@ -37,7 +41,7 @@ public final class TerminalCharts {
         double[] worst = new double[WIDTH];
         for (Line tier : Charts.amplification(run).lines()) {
             double[] points = Arrays.copyOf(tier.points(WIDTH), WIDTH);
-            Arrays.setAll(worst, i -> Math.max(worst[i], points[i]));
+            Arrays.setAll(worst, i -> points[i] > worst[i] ? points[i] : worst[i]);
         }
         return worst;
     }
@@ -50,7 +54,9 @@ public final class TerminalCharts {
         for (int row = ROWS - 1; row >= 0; row--) {
             int level = row;
             String label = row == ROWS - 1 ? Text.brief(top) + suffix : row == 0 ? "0" : "";
-            lines.add(line(label, values.stream().map(points -> bars(points, top, level)).toList()));
+            lines.add(line(
+                    label,
+                    values.stream().map(points -> bars(points, top, level)).toList()));
         }
         lines.add(line("", runs.stream().map(TerminalCharts::faultMarks).toList()));
         lines.add(line("", runs.stream().map(TerminalCharts::timeLabels).toList()));
@@ -85,6 +91,9 @@ public final class TerminalCharts {
 
     private static String timeLabels(Report run) {
         String start = run.faults().isEmpty() ? "0 s" : "0 s   (^ marks the fault)";
-        return start + Text.format("%" + (WIDTH - start.length()) + "s", Text.count(Charts.goodput(run).spanS()) + " s");
+        return start
+                + Text.format(
+                        "%" + (WIDTH - start.length()) + "s",
+                        Text.count(Charts.goodput(run).spanS()) + " s");
     }
 }

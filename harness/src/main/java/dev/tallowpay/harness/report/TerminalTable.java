@@ -1,9 +1,6 @@
 package dev.tallowpay.harness.report;
 
-import dev.tallowpay.harness.check.Finding;
 import dev.tallowpay.harness.check.Report;
-import dev.tallowpay.harness.check.Report.FaultResult;
-import dev.tallowpay.harness.check.Status;
 import java.util.List;
 
 /** A comparison as plain text, one policy to a line. */
@@ -12,8 +9,8 @@ public final class TerminalTable {
 
     public static String of(List<Report> runs) {
         String row = "%-22s %-7s %16s %9s %11s %9s\n";
-        StringBuilder out =
-                new StringBuilder(Text.format(row, "policy", "verdict", "recovery", "finished", "worst load", "promises"));
+        StringBuilder out = new StringBuilder(
+                Text.format(row, "policy", "verdict", "recovery", "finished", "worst load", "promises"));
         for (Report run : runs) {
             Headline headline = new Headline(run);
             out.append(Text.format(

@@ -12,6 +12,7 @@ final class Text {
 
     private Text() {}
 
+    @SuppressWarnings("AnnotateFormatMethod") // Html passes it templates that are not constants.
     static String format(String pattern, Object... values) {
         return String.format(Locale.ROOT, pattern, values);
     }
@@ -31,7 +32,11 @@ final class Text {
                 .toPlainString();
     }
 
+    /** A percentile of nothing is reported as 0. */
     static String millis(double value) {
+        if (value == 0) {
+            return NONE;
+        }
         return value < 100 ? format("%.1f ms", value) : count(value) + " ms";
     }
 

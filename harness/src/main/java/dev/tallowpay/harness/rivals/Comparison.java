@@ -33,11 +33,12 @@ public record Comparison(List<Report> runs, Path page) {
         }
         List<Report> runs = new ArrayList<>();
         for (PolicyName policy : policies) {
-            String prefix = "%s (%d of %d): ".formatted(policy.label(), runs.size() + 1, policies.size());
+            notes.accept("--- %s, run %d of %d ---".formatted(policy.label(), runs.size() + 1, policies.size()));
             Path out = shared.out().resolve(policy.label());
             runs.add(Drill.run(
-                    new DrillOptions(shared.scenario(), out, shared.topology(), policy, shared.seed(), capacityPerS, null),
-                    note -> notes.accept(prefix + note)));
+                    new DrillOptions(
+                            shared.scenario(), out, shared.topology(), policy, shared.seed(), capacityPerS, null),
+                    notes));
         }
         Path page = shared.out().resolve("compare.html");
         ComparisonPage.write(runs, page);
@@ -51,7 +52,8 @@ public record Comparison(List<Report> runs, Path page) {
             return Verdict.VOID;
         }
         boolean productFailed = runs.stream()
-                .anyMatch(run -> run.verdict() == Verdict.FAIL && !PolicyName.parse(run.policy()).isRival());
+                .anyMatch(run -> run.verdict() == Verdict.FAIL
+                        && !PolicyName.parse(run.policy()).isRival());
         return productFailed ? Verdict.FAIL : Verdict.PASS;
     }
 }

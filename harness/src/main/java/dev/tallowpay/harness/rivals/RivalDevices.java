@@ -24,7 +24,8 @@ public final class RivalDevices {
                 devices -> backoff(RetryConfig.ofDefaults().getMaxAttempts(), IntervalFunction.ofDefaults());
             case RESILIENCE4J ->
                 devices -> backoff(TUNED_TRIES, IntervalFunction.ofExponentialRandomBackoff(TUNED_FIRST_WAIT, 2, 0.9));
-            case NETFLIX_DEFAULTS -> devices -> new GrpcRetry(devices, 4, Duration.ofMillis(100), Duration.ofSeconds(1));
+            case NETFLIX_DEFAULTS ->
+                devices -> new GrpcRetry(devices, 4, Duration.ofMillis(100), Duration.ofSeconds(1));
             case NETFLIX, NETFLIX_GRADIENT ->
                 devices -> new GrpcRetry(devices, TUNED_TRIES, TUNED_FIRST_WAIT, Duration.ofSeconds(30));
             case NETFLIX_SPREAD -> devices -> spread();

@@ -34,7 +34,8 @@ class ReportPagesTest {
     @Test
     void aBrokenPromiseComesWithItsLimitItsEvidenceAndTheReplay() throws IOException {
         assertThat(page(run("naive", "stall", 100)))
-                .containsSubsequence("broken", "amplification", "9.5x", "at most 1.2x", "evidence of stall", "replay stall");
+                .containsSubsequence(
+                        "broken", "amplification", "9.5x", "at most 1.2x", "evidence of stall", "replay stall");
     }
 
     @ParameterizedTest
@@ -49,7 +50,7 @@ class ReportPagesTest {
         ComparisonImage.write(List.of(run("coordinated", HOSTILE, 100), run("naive", HOSTILE, 100)), file);
 
         var image = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(file.toFile());
-        assertThat(image.getElementsByTagName("polyline").getLength()).isEqualTo(6);
+        assertThat(image.getElementsByTagName("path").getLength()).isEqualTo(8);
         assertThat(image.getElementsByTagName("script").getLength()).isZero();
     }
 
@@ -82,7 +83,8 @@ class ReportPagesTest {
     }
 
     private static Report run(String policy, String name, int steps) throws IOException {
-        double[] values = DoubleStream.iterate(0, value -> (value + 1) % 10).limit(steps).toArray();
+        double[] values =
+                DoubleStream.iterate(0, value -> (value + 1) % 10).limit(steps).toArray();
         String json = """
                 {"verdict": "fail", "void_causes": [%2$s], "policy": "%1$s", "scenario": %2$s, "replay": %3$s,
                  "nodes": {"gateway": 1}, "promises": {"amplification": "broken"}, "amplification": {"ledger": 9.5},
@@ -94,7 +96,12 @@ class ReportPagesTest {
                             "timeouts_per_s": %5$s, "p50_ms": %5$s, "p99_ms": %5$s, "attempts_per_s": %6$s,
                             "amplification": %6$s, "concurrency_limit": %6$s}}
                 """.formatted(
-                policy, json(name), json("replay " + name), json("evidence of " + name), json(values), json(Map.of("ledger", values)));
+                        policy,
+                        json(name),
+                        json("replay " + name),
+                        json("evidence of " + name),
+                        json(values),
+                        json(Map.of("ledger", values)));
         return Json.MAPPER.readValue(json, Report.class);
     }
 

@@ -66,7 +66,7 @@ record Chart(
                 timeLabels(),
                 Html.join(lines.stream().map(this::path)),
                 limit == null ? Html.EMPTY : limitLine(limit),
- overshoot());
+                overshoot());
     }
 
     double spanS() {

@@ -30,7 +30,11 @@ record Line(String label, String style, double[] values, boolean keepPeaks) {
     }
 
     private Line with(IntToDoubleFunction value) {
-        return new Line(label, style, IntStream.range(0, values.length).mapToDouble(value).toArray(), keepPeaks);
+        return new Line(
+                label,
+                style,
+                IntStream.range(0, values.length).mapToDouble(value).toArray(),
+                keepPeaks);
     }
 
     /** The series as at most {@code count} points, evenly spread over its span. */

@@ -80,7 +80,9 @@ public final class ReportPage {
     private Html finding(Finding finding) {
         Html evidence = finding.status() != Status.BROKEN || finding.evidence().isEmpty()
                 ? Html.EMPTY
-                : Html.of("<pre class='evidence'>%s\n\nReplay: %s</pre>", String.join("\n", finding.evidence()), run.replay());
+                : Html.of(
+                        "<pre class='evidence'>%s\n\nReplay: %s</pre>",
+                        String.join("\n", finding.evidence()), run.replay());
         return Html.of(
                 "<div class='finding'><div>%s</div><code>%s</code>"
                         + "<div>%s<div class='quiet'>Limit: %s</div></div>%s</div>",

@@ -135,7 +135,8 @@ final class AnswerCheck {
         } else if (attempt.getStatus() != first.getStatus() || attempt.getBodyHash() != first.getBodyHash()) {
             breach(RIGHT_ANSWERS, "a replay differs from the first answer", story);
         } else if (attempt.getDecidedBy() <= 0
-                || attempt.getReplayed() == (attempt.getDecidedBy() == attempt.getNumber())) {
+                || (!attempt.getReplayed() && attempt.getDecidedBy() != attempt.getNumber())) {
+            // The converse is allowed: whatever resends an attempt on its way makes it a replay of itself.
             breach(RIGHT_ANSWERS, "an answer's request_id and Idempotent-Replayed do not fit its attempt", story);
         }
         for (Attempt other : story.request.getAttemptsList()) {

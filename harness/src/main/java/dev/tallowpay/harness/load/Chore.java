@@ -58,6 +58,8 @@ final class Chore extends Timers.Timer implements Exchange {
         long id = lane.newRequestId();
         return lane.request(ask.caller(), ask.method(), ask.path(), ask.body(false), TraceStamp.uncounted(id))
                 .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? Names.key(id) : null)
+                // Each try is a new call, but a close comes unmarked, as from curl: it is promised to everyone.
+                .with(Header.ATTEMPT, ask.path().endsWith("/close") ? null : "1")
                 // It will not keep an appointment, so it must not be given one that a device could use.
                 .with(Header.PATIENCE_MS, "1");
     }

@@ -23,6 +23,8 @@ public final class IsolatedRun {
         List<String> command = new ArrayList<>(launcher);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        // Netty warns when it finds no network card to name the machine by.
+        command.add("-Dio.netty.machineId=02:00:00:00:00:01");
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), IsolatedRun.class.getName()));
         command.add(Json.MAPPER.writeValueAsString(options));
         Process child = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.drill;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Launch;
 import dev.tallowpay.cluster.Slot;
@@ -60,7 +62,12 @@ final class Stage implements AutoCloseable {
 
     void up(Consumer<String> notes) {
         long began = System.nanoTime();
-        notes.accept("starting %s with policy %s".formatted(size(), policy.label()));
+        notes.accept("starting %s nodes with policy %s"
+                .formatted(
+                        size().entrySet().stream()
+                                .map(tier -> tier.getValue() + " " + tier.getKey())
+                                .collect(joining(", ")),
+                        policy.label()));
         fleet.cluster().up();
         notes.accept("the cluster took writes after %.1f s".formatted((System.nanoTime() - began) / 1e9));
     }

@@ -51,9 +51,7 @@ final class DiskFaults {
     }
 
     Evidence powerLoss(List<Slot> nodes, long seed, Lifetime lifetime) throws IOException, InterruptedException {
-        boolean recorded = nodes.stream()
-                .allMatch(node -> fleet.cluster().pid(node).orElse(-1)
-                        == shim.control(node.name()).get(Field.ATTACHED_PID));
+        boolean recorded = shim.isLoadedIn(fleet.processes(nodes));
         add(nodes, Field.SYNCS_STALLED, 1);
         lifetime.pause(LAST_GASP);
         Evidence crash = processFaults.crash(nodes, lifetime, () -> {

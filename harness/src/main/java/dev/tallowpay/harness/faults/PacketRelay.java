@@ -30,7 +30,6 @@ final class PacketRelay {
     private record Packet(long arrivedNanos, byte[] bytes) {}
 
     private final int fd;
-    private final Thread thread;
     private final Queue<Packet> held = new ArrayDeque<>();
     private long heldBytes;
     private volatile long delayNanos;
@@ -47,7 +46,7 @@ final class PacketRelay {
             }
         }
         delayNanos = delay.toNanos();
-        thread = Thread.ofPlatform().daemon().name(device).start(this::run);
+        Thread.ofPlatform().daemon().name(device).start(this::run);
     }
 
     /** Delivers what is held, and from now on passes packets at once. */
@@ -55,12 +54,10 @@ final class PacketRelay {
         delayNanos = 0;
     }
 
-    /** Delivers the rest and removes the device. */
-    void close() throws InterruptedException {
+    /** Has the rest delivered and the device removed. That is slow, and no part of the fault, so it does not wait. */
+    void close() {
         release();
         closing = true;
-        thread.join();
-        Libc.close(fd);
     }
 
     private void run() {
@@ -76,6 +73,8 @@ final class PacketRelay {
                 last &= receive(buffer);
                 deliver(buffer);
             } while (!last);
+        } finally {
+            Libc.close(fd);
         }
     }
 

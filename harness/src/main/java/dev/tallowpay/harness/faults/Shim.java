@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds shim.c, the library behind disk and clock faults, and attaches it to nodes. */
 public final class Shim {
+    private static final String LIBRARY = "shim.so";
+
     private final Path folder;
     private final Map<String, ShimControl> controls = new ConcurrentHashMap<>();
 
@@ -67,12 +69,22 @@ public final class Shim {
         return requireNonNull(controls.get(node), () -> "the shim is not attached to " + node);
     }
 
+    /** The loader only warns of a library that it cannot preload. */
+    boolean isLoadedIn(List<ProcessHandle> processes) throws IOException {
+        for (ProcessHandle process : processes) {
+            if (!Files.readString(Path.of("/proc/" + process.pid() + "/maps")).contains("/" + LIBRARY)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     Path undoFolder(String node) {
         return folder.resolve(node + ".undo");
     }
 
     private Path library() throws IOException, InterruptedException {
-        Path library = folder.resolve("shim.so");
+        Path library = folder.resolve(LIBRARY);
         if (library.toString().matches(".*[ :].*")) {
             throw new InputException(
                     "disk and clock faults preload a library, whose path may hold no space or colon: " + library);

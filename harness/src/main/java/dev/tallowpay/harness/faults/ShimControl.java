@@ -19,8 +19,7 @@ final class ShimControl {
         CLOCK_OFFSET_NANOS,
         SYNCS_HELD,
         WRITES_REFUSED,
-        CLOCK_READS_STEPPED,
-        ATTACHED_PID
+        CLOCK_READS_STEPPED
     }
 
     private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();

@@ -30,7 +30,7 @@
 
 struct control {
     _Atomic int64_t sync_delay_ns, syncs_stalled, disk_full, clock_offset_ns;
-    _Atomic int64_t syncs_held, writes_refused, clock_reads_stepped, attached_pid;
+    _Atomic int64_t syncs_held, writes_refused, clock_reads_stepped;
 };
 
 enum { WROTE = 1, SYNCED = 2 };
@@ -78,7 +78,6 @@ __attribute__((constructor)) static void attach(void) {
     require(mapped != MAP_FAILED, page);
     close(fd);
     control = mapped;
-    control->attached_pid = getpid();
     data_folder = getenv("TALLOWPAY_SHIM_DATA");
     if (undo) {
         /* One file for each life of the node, since a kill may cut the last record short. */

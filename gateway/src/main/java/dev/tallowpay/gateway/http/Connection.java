@@ -162,6 +162,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void inputEnded() {
+        if (session != null) {
+            session.abandonRequestsFrom(all.sweep());
+        }
+        closeWhenAnswered();
+    }
+
     void closeWhenAnswered() {
         if (session == null) {
             abort();

@@ -20,7 +20,7 @@ final class Hangup extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            connection.closeWhenAnswered();
+            connection.inputEnded();
         }
     }
 

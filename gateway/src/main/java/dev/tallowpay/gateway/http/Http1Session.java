@@ -217,11 +217,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             receivingSince = receiving == null ? NEVER : connection.all().sweep();
         } else if (receivingSince <= sweep && !sentLastAnswer) {
             Received slow = receiving;
-            if (slow == null) {
-                connection.all().drop(connection, Connections.Drop.IDLE);
-            } else {
+            if (slow != null) {
                 slow.request().spoil(Defect.TOO_SLOW);
                 complete(slow);
+            } else if (connection.idle()) {
+                connection.all().drop(connection, Connections.Drop.IDLE);
             }
         }
     }

@@ -146,7 +146,7 @@ class LimitsTest {
                 wire.cancelLast();
             }
             wire.socket.shutdownOutput();
-            assertThatThrownBy(wire::read).isInstanceOf(IOException.class);
+            wire.awaitClose();
 
             assertThat(edge.waiting()).isEqualTo(3);
         }

@@ -1,0 +1,167 @@
+package dev.tallowpay.client;
+
+import dev.tallowpay.client.Messages.Problem;
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
+final class Attempts<T> {
+    private final Gateways gateways;
+    private final Request<T> request;
+    private final Intention intention;
+    private final CompletableFuture<Result<T>> result = new CompletableFuture<>();
+
+    Attempts(Gateways gateways, Request<T> request) {
+        this.gateways = gateways;
+        this.request = request;
+        long now = System.nanoTime();
+        this.intention = new Intention(
+                request.key() != null,
+                gateways.size(),
+                gateways.home(now),
+                now,
+                gateways.settings.budget().toNanos(),
+                gateways.settings.patience().toNanos());
+    }
+
+    CompletableFuture<Result<T>> start() {
+        step(this::send);
+        return result;
+    }
+
+    private void send() {
+        long now = System.nanoTime();
+        CompletableFuture<HttpResponse<String>> sent =
+                gateways.http.sendAsync(build(now), HttpResponse.BodyHandlers.ofString());
+        CompletableFuture<Survey> survey = new CompletableFuture<>();
+        CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
+                .execute(surveyIfSilent(sent, survey));
+        // The timeout of HttpRequest does not cover the body, and can be reported as a failure to connect.
+        sent.copy()
+                .orTimeout(intention.timeoutNanos(now), TimeUnit.NANOSECONDS)
+                .whenCompleteAsync(
+                        (response, failure) -> step(() -> {
+                            if (failure == null) {
+                                onAnswer(response);
+                            } else {
+                                sent.cancel(true);
+                                onFailure(unwrap(failure), survey);
+                            }
+                        }),
+                        gateways.threads);
+    }
+
+    /**
+     * An answer is also overdue when a tier behind the gateway has stalled, and then a fleet of devices must not
+     * start shaking hands with other gateways. So the device's own gateway is checked first.
+     */
+    private Runnable surveyIfSilent(CompletableFuture<?> sent, CompletableFuture<Survey> survey) {
+        int own = intention.gateway();
+        return () -> {
+            if (!sent.isDone()) {
+                gateways.replies(own)
+                        .thenAccept(replied -> {
+                            if (!replied) {
+                                gateways.surveyAround(own).thenAccept(survey::complete);
+                            }
+                        });
+            }
+        };
+    }
+
+    private HttpRequest build(long now) {
+        HttpRequest.Builder http = HttpRequest.newBuilder(gateways.url(intention.gateway(), request.target()))
+                .method(request.method(), HttpRequest.BodyPublishers.ofString(request.body()))
+                .header("Authorization", "Bearer " + gateways.settings.token().get())
+                .header("Deadline-Ms", Long.toString(intention.deadlineMillis(now)))
+                .header("Patience-Ms", Long.toString(intention.patienceMillis(now)))
+                .header("Attempt", Integer.toString(intention.number()));
+        if (!request.body().isEmpty()) {
+            http.header("Content-Type", "application/json");
+        }
+        if (request.key() != null) {
+            // Quoted, or a key's own quotes and outer spaces would be lost.
+            http.header("Idempotency-Key", '"' + request.key().replaceAll("[\\\\\"]", "\\\\$0") + '"');
+        }
+        if (intention.ticket() != null) {
+            http.header("Retry-Ticket", intention.ticket());
+        }
+        return http.build();
+    }
+
+    private void onAnswer(HttpResponse<String> response) {
+        HttpHeaders headers = response.headers();
+        Outcome outcome = Outcome.of(
+                request.key() != null,
+                response.statusCode(),
+                headers.firstValue("Outcome").orElse(null));
+        Problem unreadable = new Problem(response.statusCode(), "unreadable_answer", "not the API's JSON", null);
+        if (outcome == Outcome.APPLIED) {
+            Optional<T> value = Json.read(response.body(), request.answer());
+            result.complete(value.map(Result::applied).orElseGet(() -> Result.failed(Outcome.UNKNOWN, unreadable)));
+            return;
+        }
+        boolean again = intention.answered(
+                outcome,
+                headers.firstValueAsLong("Retry-After-Ms").orElse(0),
+                headers.firstValue("Retry-Ticket").orElse(null),
+                System.nanoTime());
+        next(
+                again,
+                Json.read(response.body(), Problem.class)
+                        .filter(problem -> problem.code() != null)
+                        .orElse(unreadable));
+    }
+
+    private static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    private void onFailure(Throwable failure, CompletableFuture<Survey> early) {
+        int failed = intention.gateway();
+        Problem problem = new Problem(0, "no_answer", gateways.url(failed, "") + ": " + failure, null);
+        if (failure instanceof ConnectException
+                || failure instanceof HttpConnectTimeoutException
+                || failure instanceof SSLHandshakeException) {
+            moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
+        } else {
+            (early.isDone() ? early : gateways.surveyAround(failed))
+                    .thenAccept(survey -> step(() ->
+                            moveOn(failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem)));
+        }
+    }
+
+    private void moveOn(int failed, boolean again, Problem problem) {
+        gateways.moved(failed, intention.gateway());
+        next(again, problem);
+    }
+
+    private void next(boolean again, Problem problem) {
+        if (again) {
+            long wait = intention.dueAt() - System.nanoTime();
+            CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, gateways.threads)
+                    .execute(() -> step(this::send));
+        } else {
+            result.complete(Result.failed(intention.outcome(), problem));
+        }
+    }
+
+    /** A step that throws, as the caller's token supplier may, must not leave the caller waiting for ever. */
+    private void step(Runnable step) {
+        try {
+            if (!result.isDone()) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tallowpay.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a client reaches a cluster.
+ *
+ * @param gateways all of them, such as {@code https://gateway-0.example:8443}
+ * @param token asked for each attempt, so that it can be renewed
+ * @param budget each attempt's deadline; 2 s by default, and the gateway cuts it to 30 s
+ * @param patience how long one call may take, retries included; 30 s by default
+ * @param tls for a cluster with an authority of its own; null for the JVM's default trust
+ */
+public record ClientSettings(
+        List<URI> gateways, Supplier<String> token, Duration budget, Duration patience, @Nullable SSLContext tls) {
+    public ClientSettings {
+        gateways = List.copyOf(gateways);
+        if (gateways.isEmpty()) {
+            throw new IllegalArgumentException("a client needs at least one gateway");
+        }
+        for (URI gateway : gateways) {
+            if (gateway.getHost() == null || !Set.of("http", "https").contains(String.valueOf(gateway.getScheme()))) {
+                throw new IllegalArgumentException("not an http or https URL: " + gateway);
+            }
+        }
+        if (budget.toMillis() < 1 || patience.toMillis() < 1) {
+            throw new IllegalArgumentException("budget and patience must be at least 1 ms");
+        }
+    }
+
+    public static ClientSettings of(List<URI> gateways, Supplier<String> token) {
+        return new ClientSettings(gateways, token, Duration.ofSeconds(2), Duration.ofSeconds(30), null);
+    }
+
+    public ClientSettings withBudget(Duration other) {
+        return new ClientSettings(gateways, token, other, patience, tls);
+    }
+
+    public ClientSettings withPatience(Duration other) {
+        return new ClientSettings(gateways, token, budget, other, tls);
+    }
+
+    public ClientSettings withTls(SSLContext other) {
+        return new ClientSettings(gateways, token, budget, patience, other);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tallowpay.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What the calls of one client share: connections, the gateway to try first, and checks in progress. Thread-safe. */
+final class Gateways {
+    /** Shorter than TCP's second retransmission, since another gateway is a better bet by then. */
+    private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1_500);
+
+    /** Moving now and then is what gives a restarted gateway its share of callers back. */
+    private static final long HOME_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    final ClientSettings settings;
+    final HttpClient http;
+    final Supplier<RandomGenerator> random;
+
+    /** Its threads are daemons that end when idle, so a client needs no closing. */
+    final Executor threads = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "tallowpay-client");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final Map<Integer, CompletableFuture<Boolean>> checks = new HashMap<>();
+    private int home;
+    private long homeUntil = System.nanoTime();
+
+    Gateways(ClientSettings settings, Supplier<RandomGenerator> random) {
+        this.settings = settings;
+        this.random = random;
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().connectTimeout(CONNECT_TIMEOUT).executor(threads);
+        if (settings.tls() != null) {
+            builder.sslContext(settings.tls());
+        }
+        this.http = builder.build();
+    }
+
+    Gateways(ClientSettings settings) {
+        this(settings, ThreadLocalRandom::current);
+    }
+
+    int size() {
+        return settings.gateways().size();
+    }
+
+    URI url(int gateway, String target) {
+        return URI.create(settings.gateways().get(gateway).toString().replaceFirst("/$", "") + target);
+    }
+
+    synchronized int home(long now) {
+        if (now - homeUntil >= 0) {
+            home = random.get().nextInt(size());
+            homeUntil = now + HOME_LIFETIME_NANOS;
+        }
+        return home;
+    }
+
+    /** Later calls should not start where this one has just failed. */
+    synchronized void moved(int from, int to) {
+        if (home == from) {
+            home = to;
+        }
+    }
+
+    /** Completes once each check of the survey has had its reply or its time. */
+    CompletableFuture<Survey> surveyAround(int suspect) {
+        Survey survey = Survey.of(size(), suspect, random.get());
+        CompletableFuture<Survey> done = CompletableFuture.completedFuture(survey);
+        for (int i = 0; i < survey.size(); i++) {
+            int witness = i;
+            done = done.thenCombine(replies(survey.witness(i)), (same, replied) -> {
+                if (replied) {
+                    same.replied(witness);
+                }
+                return same;
+            });
+        }
+        return done;
+    }
+
+    /** Calls that fall silent together share one check of each gateway. */
+    synchronized CompletableFuture<Boolean> replies(int gateway) {
+        CompletableFuture<Boolean> check = checks.get(gateway);
+        if (check == null || check.isDone()) {
+            URI url = settings.gateways().get(gateway);
+            check = CompletableFuture.supplyAsync(() -> Greeting.returned(url, http.sslContext()), threads)
+                    .completeOnTimeout(false, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
+            checks.put(gateway, check);
+        }
+        return check;
+    }
+}

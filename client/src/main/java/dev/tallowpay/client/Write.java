@@ -1,0 +1,65 @@
+package dev.tallowpay.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.client.Messages.KeyState;
+import dev.tallowpay.client.Messages.Problem;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A change together with its idempotency key. However often it is sent, it takes effect at most once.
+ *
+ * <p>After {@link Outcome#REFUSED} or {@link Outcome#UNKNOWN}, keep this object and {@link #send} it again later, or
+ * {@link #close} it. Making a new one for the same purchase can pay twice, even after a refusal: a proxy may have sent
+ * an attempt that this library never saw.
+ */
+public final class Write<T> extends Call<T> {
+    private static final int KEY_REUSED = 422;
+
+    Write(Gateways gateways, Request<T> request) {
+        super(gateways, request);
+    }
+
+    /** Store this before sending, and {@link #withKey} takes the write up again after a restart. */
+    public String key() {
+        return requireNonNull(request.key());
+    }
+
+    /** The same change under a key of your own, such as your order number: up to 255 printable ASCII characters. */
+    public Write<T> withKey(String key) {
+        return new Write<>(
+                gateways, new Request<>(request.method(), request.target(), key, request.body(), request.answer()));
+    }
+
+    /**
+     * Gives the write up, and finds out whether it was too late for that. The result is {@link Outcome#APPLIED} with
+     * the first answer, or {@link Outcome#NOT_APPLIED} for good; or {@link Outcome#UNKNOWN} if the service cannot be
+     * reached, in which case close it again later. It is {@link Outcome#REFUSED} only if the key belongs to another
+     * request.
+     */
+    public CompletableFuture<Result<T>> closeAsync() {
+        return TallowpayClient.closeKey(gateways, key()).sendAsync().thenCompose(this::afterClose);
+    }
+
+    /** {@link #closeAsync}, and waits. */
+    public Result<T> close() throws InterruptedException {
+        return await(closeAsync());
+    }
+
+    private CompletableFuture<Result<T>> afterClose(Result<KeyState> closed) {
+        if (closed.value().isEmpty()) {
+            return CompletableFuture.completedFuture(
+                    Result.failed(Outcome.UNKNOWN, closed.problem().orElseThrow()));
+        }
+        if (closed.orElseThrow().state().equals(Outcome.NOT_APPLIED.label())) {
+            return CompletableFuture.completedFuture(Result.failed(
+                    Outcome.NOT_APPLIED, new Problem(410, "key_closed", "the key is settled without effect", null)));
+        }
+        // The key is settled, so this can only be a replay.
+        return sendAsync()
+                .thenApply(replay -> replay.problem()
+                        .filter(problem -> problem.status() != KEY_REUSED)
+                        .map(problem -> Result.<T>failed(Outcome.UNKNOWN, problem))
+                        .orElse(replay));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tallowpay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class IntentionTest {
+    private static final long SECOND = 1_000_000_000L;
+
+    private final Random random = new Random(1);
+    private final Intention write = new Intention(true, 4, 2, 0, 2 * SECOND, 90 * SECOND);
+
+    @Test
+    void returnsToTheSameGatewayExactlyWhenBooked() {
+        assertThat(write.answered(Outcome.REFUSED, 89_000, "t", SECOND / 2)).isTrue();
+
+        assertThat(write.gateway()).isEqualTo(2);
+        assertThat(write.dueAt()).isEqualTo(89 * SECOND + SECOND / 2);
+        assertThat(write.number()).isEqualTo(2);
+        assertThat(write.ticket()).isEqualTo("t");
+        assertThat(write.deadlineMillis(write.dueAt())).isEqualTo(500);
+    }
+
+    @Test
+    void givesUpWithoutATicketOrBeyondItsPatience() {
+        assertThat(write.answered(Outcome.REFUSED, 100, null, 0)).isFalse();
+        assertThat(write.answered(Outcome.REFUSED, 90_000, "t", 0)).isFalse();
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void onlyASettledKeyClearsADoubt() {
+        write.silent(Survey.NONE, 2 * SECOND, random);
+        write.answered(Outcome.REFUSED, 100, "t", 3 * SECOND);
+        assertThat(write.outcome()).isEqualTo(Outcome.UNKNOWN);
+
+        assertThat(write.answered(Outcome.NOT_APPLIED, 100, "t", 4 * SECOND)).isFalse();
+        assertThat(write.outcome()).isEqualTo(Outcome.NOT_APPLIED);
+    }
+
+    @Test
+    void aProxysAnswerToAWriteIsUnknownWhateverItsStatus() {
+        assertThat(Outcome.of(true, 502, null)).isEqualTo(Outcome.UNKNOWN);
+        assertThat(Outcome.of(true, 200, null)).isEqualTo(Outcome.UNKNOWN);
+        assertThat(Outcome.of(false, 502, null)).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void failingToConnectTriesEveryGatewayAtOnceAndThenWaits() {
+        Set<Integer> tried = new HashSet<>();
+        while (write.dueAt() == 0) {
+            tried.add(write.gateway());
+            assertThat(write.unreachable(0, random)).isTrue();
+        }
+
+        assertThat(tried).hasSize(4);
+        assertThat(write.number()).isEqualTo(1);
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void afterSilenceGoesToAGatewayThatReplied() {
+        Survey survey = write.survey(random);
+        survey.replied(2);
+
+        write.silent(survey, 2 * SECOND, random);
+
+        assertThat(write.gateway()).isEqualTo(survey.witness(2)).isNotEqualTo(2);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tallowpay.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** An HTTP/1.1 server that gives the answers it is told to, in order, and records what it was asked. */
+final class ScriptedGateway implements AutoCloseable {
+    static final String HANG_UP = "hang up";
+    static final String SAY_NOTHING = "say nothing";
+
+    record Seen(String line, Map<String, String> headers, long atNanos) {}
+
+    final List<Seen> requests = new CopyOnWriteArrayList<>();
+    final List<Long> greetings = new CopyOnWriteArrayList<>();
+
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final Queue<String> script;
+
+    ScriptedGateway(String... answers) throws IOException {
+        script = new ConcurrentLinkedQueue<>(List.of(answers));
+        new Thread(this::serve).start();
+    }
+
+    static String answer(int status, String body, String... headers) {
+        return "HTTP/1.1 " + status + " -\r\nConnection: close\r\nContent-Length: " + body.length() + "\r\n"
+                + String.join("\r\n", headers) + (headers.length == 0 ? "" : "\r\n") + "\r\n" + body;
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + listener.getLocalPort() + "/");
+    }
+
+    private void serve() {
+        while (!listener.isClosed()) {
+            try (Socket socket = listener.accept()) {
+                converse(socket);
+            } catch (IOException closedByEitherSide) {
+                // The loop ends if it was the listener that closed.
+            }
+        }
+    }
+
+    private void converse(Socket socket) throws IOException {
+        BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+        String line = in.readLine();
+        if (line.startsWith("PRI ")) {
+            greetings.add(System.nanoTime());
+            socket.getOutputStream().write(0);
+            return;
+        }
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String header = in.readLine(); !header.isEmpty(); header = in.readLine()) {
+            headers.put(header.substring(0, header.indexOf(':')), header.substring(header.indexOf(':') + 2));
+        }
+        in.skip(Long.parseLong(headers.getOrDefault("Content-Length", "0")));
+        requests.add(new Seen(line, headers, System.nanoTime()));
+        String answer = script.isEmpty() ? HANG_UP : script.remove();
+        if (answer.equals(SAY_NOTHING)) {
+            in.read();
+        } else if (!answer.equals(HANG_UP)) {
+            socket.getOutputStream().write(answer.getBytes(ISO_8859_1));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+}

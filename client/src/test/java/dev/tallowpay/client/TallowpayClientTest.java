@@ -1,0 +1,155 @@
+package dev.tallowpay.client;
+
+import static dev.tallowpay.client.ScriptedGateway.HANG_UP;
+import static dev.tallowpay.client.ScriptedGateway.SAY_NOTHING;
+import static dev.tallowpay.client.ScriptedGateway.answer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.client.Messages.Basket;
+import dev.tallowpay.client.Messages.Item;
+import dev.tallowpay.client.Messages.Receipt;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TallowpayClientTest {
+    private static final Basket BASKET = new Basket("m1", List.of(new Item("a", 2)));
+    private static final Receipt RECEIPT = new Receipt("o", 2598, "r");
+    private static final String PAID =
+            answer(201, "{\"order_id\":\"o\",\"total\":2598,\"request_id\":\"r\",\"new\":1}", "Outcome: applied");
+    private static final String STALLED = "{\"status\":503,\"code\":\"stalled\",\"detail\":\"\"}";
+    private static final String REFUSED = answer(503, STALLED, "Outcome: refused", "Retry-After-Ms: 1");
+
+    /** Starts at the first gateway, and after silence waits for the given time. */
+    private static TallowpayClient client(Duration afterSilence, URI... gateways) {
+        Random rigged = new Random(1) {
+            private boolean homeChosen;
+
+            @Override
+            public int nextInt(int bound) {
+                int value = homeChosen ? super.nextInt(bound) : 0;
+                homeChosen = true;
+                return value;
+            }
+
+            @Override
+            public long nextLong(long bound) {
+                return afterSilence.toNanos();
+            }
+        };
+        return new TallowpayClient(new Gateways(ClientSettings.of(List.of(gateways), () -> "token"), () -> rigged));
+    }
+
+    private static TallowpayClient impatient(ScriptedGateway gateway) {
+        return client(Duration.ofMinutes(1), gateway.url());
+    }
+
+    @Test
+    void keepsItsAppointment() throws Exception {
+        String booked = answer(503, STALLED, "Outcome: refused", "Retry-After-Ms: 300", "Retry-Ticket: t");
+        try (ScriptedGateway gateway = new ScriptedGateway(booked, PAID)) {
+            Write<Receipt> payment = impatient(gateway).checkout(BASKET, 2598).withKey(" a\"b");
+
+            assertThat(payment.send().orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(gateway.requests.get(1).headers())
+                    .containsEntry("Attempt", "2")
+                    .containsEntry("Retry-Ticket", "t")
+                    .containsEntry("Idempotency-Key", "\" a\\\"b\"");
+            assertThat(gateway.requests.get(1).atNanos() - gateway.requests.get(0).atNanos())
+                    .isGreaterThanOrEqualTo(300_000_000);
+        }
+    }
+
+    @Test
+    void aRefusalWithoutATicketEndsTheCall() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(REFUSED, PAID)) {
+            Result<Receipt> result = impatient(gateway).checkout(BASKET, 2598).send();
+
+            assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThatThrownBy(result::orElseThrow).hasMessageContaining("stalled");
+            assertThat(gateway.requests).hasSize(1);
+        }
+    }
+
+    @Test
+    void theJdkSendsNoWriteAgainBehindOurBack() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway()) {
+            TallowpayClient client = impatient(gateway);
+            List<Write<?>> writes =
+                    List.of(client.checkout(BASKET, 1), client.setPrice("a", 1), client.removeFromCart("m", "a"));
+            for (Write<?> write : writes) {
+                assertThat(write.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            }
+
+            assertThat(gateway.requests).hasSize(writes.size());
+        }
+    }
+
+    @Test
+    void theJdkSendsAReadAgainOnceAtMost() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway()) {
+            assertThat(impatient(gateway).account().send().outcome()).isEqualTo(Outcome.REFUSED);
+
+            assertThat(gateway.requests).hasSizeBetween(1, 2);
+        }
+    }
+
+    @Test
+    void aLostAnswerStaysUnknownAfterARefusal() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(HANG_UP, REFUSED)) {
+            Result<Receipt> result =
+                    client(Duration.ZERO, gateway.url()).checkout(BASKET, 2598).send();
+
+            assertThat(result.outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(gateway.requests).hasSize(2);
+        }
+    }
+
+    @Test
+    void leavesASilentGatewayForOneThatReplies() throws Exception {
+        try (ScriptedGateway silent = new ScriptedGateway(SAY_NOTHING);
+                ScriptedGateway other = new ScriptedGateway(PAID, PAID)) {
+            TallowpayClient client = client(Duration.ZERO, silent.url(), other.url());
+
+            assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(other.greetings).hasSize(1);
+            assertThat(silent.requests).hasSize(1);
+        }
+    }
+
+    @Test
+    void failingToConnectIsNoAttempt() throws Exception {
+        try (ScriptedGateway live = new ScriptedGateway(REFUSED)) {
+            ScriptedGateway dead = new ScriptedGateway();
+            dead.close();
+
+            Result<Receipt> result = client(Duration.ZERO, dead.url(), live.url())
+                    .checkout(BASKET, 2598)
+                    .send();
+
+            assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(live.requests.get(0).headers()).containsEntry("Attempt", "1");
+        }
+    }
+
+    @Test
+    void closingGivesTheFateOfAWrite() throws Exception {
+        String tooLate = answer(200, "{\"state\":\"applied\",\"request_id\":\"r\"}", "Outcome: applied");
+        String inTime = answer(200, "{\"state\":\"not_applied\",\"request_id\":null}", "Outcome: applied");
+        String proxy = answer(502, "<html>Bad Gateway</html>");
+        try (ScriptedGateway gateway = new ScriptedGateway(proxy, REFUSED, tooLate, REFUSED, tooLate, PAID, inTime)) {
+            Write<Receipt> payment = impatient(gateway).checkout(BASKET, 2598).withKey("a/b");
+
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.close().outcome()).as("the close is refused").isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.close().outcome()).as("the replay is refused").isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.close().orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(payment.withKey("unused").close().outcome()).isEqualTo(Outcome.NOT_APPLIED);
+            assertThat(gateway.requests.get(1).line()).startsWith("POST /v1/keys/a%2Fb/close ");
+        }
+    }
+}

@@ -67,12 +67,11 @@ final class Attempts<T> {
         int own = intention.gateway();
         return () -> {
             if (!sent.isDone()) {
-                gateways.replies(own)
-                        .thenAccept(replied -> {
-                            if (!replied) {
-                                gateways.surveyAround(own).thenAccept(survey::complete);
-                            }
-                        });
+                gateways.replies(own).thenAccept(replied -> {
+                    if (!replied) {
+                        gateways.surveyAround(own).thenAccept(survey::complete);
+                    }
+                });
             }
         };
     }
@@ -134,8 +133,8 @@ final class Attempts<T> {
             moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
         } else {
             (early.isDone() ? early : gateways.surveyAround(failed))
-                    .thenAccept(survey -> step(() ->
-                            moveOn(failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem)));
+                    .thenAccept(survey -> step(() -> moveOn(
+                            failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem)));
         }
     }
 

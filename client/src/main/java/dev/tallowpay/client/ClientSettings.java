@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param tls for a cluster with an authority of its own; null for the JVM's default trust
  */
 public record ClientSettings(
-        List<URI> gateways, Supplier<String> token, Duration budget, Duration patience, @Nullable SSLContext tls) {
+        List<URI> gateways,
+        Supplier<String> token,
+        Duration budget,
+        Duration patience,
+        @Nullable SSLContext tls) {
     public ClientSettings {
         gateways = List.copyOf(gateways);
         if (gateways.isEmpty()) {

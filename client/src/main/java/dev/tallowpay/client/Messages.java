@@ -43,7 +43,12 @@ public final class Messages {
      * @param type {@code order}, {@code refund} or {@code top_up}
      */
     public record Event(
-            long sequence, String type, long change, String counterparty, @Nullable String orderId, String time) {}
+            long sequence,
+            String type,
+            long change,
+            String counterparty,
+            @Nullable String orderId,
+            String time) {}
 
     /** A page, oldest first. Pass {@code next} for the following page, or to poll once there is no more. */
     public record Events(List<Event> events, String next, boolean more) {}
@@ -63,5 +68,9 @@ public final class Messages {
      *     unreadable_answer} if it was not the API's
      * @param total for {@code total_differs}, the total at the prices of that moment
      */
-    public record Problem(int status, String code, String detail, @Nullable Long total) {}
+    public record Problem(
+            int status,
+            String code,
+            String detail,
+            @Nullable Long total) {}
 }

@@ -46,8 +46,8 @@ record SilenceModel(Design design, Fault fault, int gateways, int silent, int pa
         int timedOut = 0;
         int finished = 0;
         for (long at = 0; at < SILENT_FOR; at += SECOND / RATE) {
-            Intention intention = new Intention(
-                    true, gateways, random.nextInt(gateways), at, 2 * SECOND, patienceSeconds * SECOND);
+            Intention intention =
+                    new Intention(true, gateways, random.nextInt(gateways), at, 2 * SECOND, patienceSeconds * SECOND);
             if (!answered(intention, at)) {
                 timedOut++;
                 finished += persist(intention, retries, random) ? 1 : 0;
@@ -66,7 +66,8 @@ record SilenceModel(Design design, Fault fault, int gateways, int silent, int pa
         do {
             long sentAt = intention.dueAt();
             long timedOutAt = sentAt + intention.timeoutNanos(sentAt);
-            long surveyAt = design == Design.SURVEY ? sentAt + Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS : timedOutAt;
+            long surveyAt =
+                    design == Design.SURVEY ? sentAt + Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS : timedOutAt;
             Survey survey = design == Design.SPREAD ? Survey.NONE : intention.survey(random);
             long now = timedOutAt;
             for (int i = 0; i < survey.size(); i++) {

@@ -16,7 +16,9 @@ class SilenceTest {
             for (int silent = 1; silent <= gateways; silent++) {
                 Figures figures = new SilenceModel(Design.SURVEY, fault, gateways, silent, 90, silent).run();
 
-                assertThat(figures.worstRatio()).as("%d of %d", silent, gateways).isLessThan(1.15);
+                assertThat(figures.worstRatio())
+                        .as("%d of %d", silent, gateways)
+                        .isLessThan(1.15);
                 assertThat(figures.finished()).as("%d of %d", silent, gateways).isGreaterThan(0.99);
             }
         }

@@ -58,7 +58,8 @@ class TallowpayClientTest {
                     .containsEntry("Attempt", "2")
                     .containsEntry("Retry-Ticket", "t")
                     .containsEntry("Idempotency-Key", "\" a\\\"b\"");
-            assertThat(gateway.requests.get(1).atNanos() - gateway.requests.get(0).atNanos())
+            assertThat(gateway.requests.get(1).atNanos()
+                            - gateway.requests.get(0).atNanos())
                     .isGreaterThanOrEqualTo(300_000_000);
         }
     }

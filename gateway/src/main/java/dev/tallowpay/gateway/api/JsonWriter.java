@@ -18,13 +18,11 @@ final class JsonWriter {
     private final ByteArrayBuilder bytes = new ByteArrayBuilder();
     private JsonGenerator generator = newGenerator();
 
-    /** The object, and a newline for those who read it in a terminal. */
     byte[] object(Members members) {
         try {
             generator.writeStartObject();
             members.write(generator);
             generator.writeEndObject();
-            generator.writeRaw('\n');
             generator.flush();
             return bytes.toByteArray();
         } catch (IOException e) {

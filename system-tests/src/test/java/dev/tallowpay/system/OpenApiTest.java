@@ -1,0 +1,124 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tallowpay.cluster.ApiClient;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every operation and every kind of answer, from a real cluster, against the document that it serves. */
+class OpenApiTest {
+    private static final String SHOPPER = "shopper:ann";
+    private static final String MERCHANT = "merchant:m";
+    private static final String BASKET = "\"merchant\":\"m\",\"items\":[{\"sku\":\"a\",\"quantity\":2}]";
+    private static final String CHECKOUT = "{" + BASKET + ",\"expected_total\":2598}";
+    private static final String PAY = "POST /v1/checkouts";
+
+    private record Caller(ApiClient api, Slot gateway, OpenApi document) {
+        HttpResponse<String> expect(int status, String subject, String request, String key, String body)
+                throws IOException {
+            HttpResponse<String> response =
+                    api.send(gateway, subject, request, body, "Idempotency-Key", key, "Deadline-Ms", "10000");
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+            document.check(body, response);
+            return response;
+        }
+
+        /** A write, and its replay. */
+        String twice(int status, String subject, String request, String key, String body) throws IOException {
+            HttpResponse<String> first = expect(status, subject, request, key, body);
+            HttpResponse<String> replay = expect(status, subject, request, key, " " + body);
+            assertThat(first.headers().firstValue("Idempotent-Replayed")).isEmpty();
+            assertThat(replay.headers().firstValue("Idempotent-Replayed")).contains("true");
+            assertThat(replay.body()).isEqualTo(first.body());
+            return first.body();
+        }
+
+        String read(String subject, String path) throws IOException {
+            return expect(200, subject, "GET " + path, "-", "").body();
+        }
+    }
+
+    @Test
+    void realAnswersAreAsDescribed(@TempDir Path dir) throws IOException {
+        try (TestCluster running = TestCluster.up(dir, "tiny");
+                ApiClient api = new ApiClient(running.control())) {
+            Slot gateway = running.gateway(0);
+            OpenApi document = new OpenApi(
+                    api.send(gateway, SHOPPER, "GET /openapi.json", "").body());
+            Caller caller = new Caller(api, gateway, document);
+
+            shop(caller, running);
+            List<String> before = everything(caller);
+            beDeclined(caller);
+            sendBadRequests(caller);
+            assertThat(everything(caller)).isEqualTo(before);
+            assertThat(caller.read(SHOPPER, "/v1/keys/bad")).contains("open");
+            assertThat(document.pathsThatNeverSucceeded()).isEmpty();
+
+            HttpResponse<String> late =
+                    api.send(gateway, SHOPPER, PAY, CHECKOUT, "Idempotency-Key", "late", "Deadline-Ms", "0");
+            assertThat(late.statusCode()).isEqualTo(504);
+            document.check(CHECKOUT, late);
+            running.control().kill(running.control().slots(Tier.LEDGER));
+            caller.expect(503, SHOPPER, PAY, "nobody home", CHECKOUT);
+        }
+    }
+
+    private static void shop(Caller caller, TestCluster running) throws IOException {
+        caller.twice(200, MERCHANT, "PUT /v1/products/a", "price", "{\"price\":1299}");
+        caller.expect(200, SHOPPER, "POST /v1/quotes", "-", "{" + BASKET + "}");
+        caller.twice(200, SHOPPER, "POST /v1/cart/items", "add", "{\"merchant\":\"m\",\"sku\":\"a\",\"quantity\":1}");
+        assertThat(caller.read(SHOPPER, "/v1/cart")).contains("\"quantity\":1");
+        caller.expect(200, SHOPPER, "DELETE /v1/cart/items/m/a", "remove", "");
+        String receipt = caller.twice(201, SHOPPER, PAY, "pay", CHECKOUT);
+        Eventually.until("settlement", () -> running.balance(MERCHANT) == 2598);
+        String order = "{\"order_id\":" + new ObjectMapper().readTree(receipt).required("order_id");
+        caller.twice(201, MERCHANT, "POST /v1/refunds", "refund", order + ",\"amount\":98}");
+        caller.twice(409, MERCHANT, "POST /v1/refunds", "too much", order + ",\"amount\":2501}");
+        caller.twice(201, "operator:o", "POST /v1/top-ups", "top-up", "{\"shopper\":\"ann\",\"amount\":5}");
+        Eventually.until("settlement", () -> running.balance(SHOPPER) == 100_000_000 - 2500 + 5);
+        caller.twice(200, MERCHANT, "PUT /v1/products/dear", "dear", "{\"price\":1000000000}");
+    }
+
+    private static void beDeclined(Caller caller) throws IOException {
+        caller.twice(409, SHOPPER, PAY, "differs", CHECKOUT.replace("2598", "1"));
+        caller.twice(
+                402, SHOPPER, PAY, "poor", CHECKOUT.replace("\"a\"", "\"dear\"").replace("2598", "2000000000"));
+        caller.expect(200, SHOPPER, "POST /v1/keys/closed/close", "-", "");
+        caller.expect(410, SHOPPER, PAY, "closed", CHECKOUT);
+        assertThat(caller.read(SHOPPER, "/v1/keys/closed")).contains("not_applied");
+    }
+
+    private static void sendBadRequests(Caller caller) throws IOException {
+        caller.expect(400, SHOPPER, PAY, "bad", "{");
+        caller.expect(400, SHOPPER, PAY, "bad", CHECKOUT.replace(":2}", ":-2}"));
+        caller.expect(
+                400, SHOPPER, PAY, "bad", CHECKOUT.replace("\"a\"", "\"dear\"").replace(":2}", ":10000}"));
+        caller.expect(400, SHOPPER, PAY, "k".repeat(300), CHECKOUT);
+        caller.expect(403, SHOPPER, "POST /v1/top-ups", "bad", "{\"shopper\":\"ann\",\"amount\":5}");
+        caller.expect(404, SHOPPER, PAY, "bad", CHECKOUT.replace("\"a\"", "\"none\""));
+        caller.expect(404, MERCHANT, "POST /v1/refunds", "bad", "{\"order_id\":\"none\",\"amount\":1}");
+        caller.expect(413, SHOPPER, PAY, "bad", CHECKOUT + " ".repeat(40_000));
+        caller.expect(422, SHOPPER, PAY, "pay", CHECKOUT.replace(":2}", ":3}"));
+    }
+
+    private static List<String> everything(Caller caller) throws IOException {
+        return List.of(
+                caller.read(SHOPPER, "/v1/account"),
+                caller.read(SHOPPER, "/v1/cart"),
+                caller.read(SHOPPER, "/v1/orders"),
+                caller.read(SHOPPER, "/v1/events"),
+                caller.read(SHOPPER, "/v1/keys/pay"),
+                caller.read(MERCHANT, "/v1/account"),
+                caller.read(MERCHANT, "/v1/orders?limit=1"),
+                caller.read(MERCHANT, "/v1/events?after=1"));
+    }
+}

@@ -1,6 +1,6 @@
 package dev.tallowpay.rpc;
 
-import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.overload.InnerBudget;
 import dev.tallowpay.overload.StaleWorkFilter;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Arrays;
@@ -9,16 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call must pass before a node starts its handler: the deadline, the queue's bound and the retry budget. */
 final class Door implements Service {
-    /**
-     * The gateways have already held retries to the share. What reaches one node of many is a random
-     * part of that, so it enforces the share with room for chance.
-     */
-    private static final double CHANCE_MARGIN = 1.1;
-
     private final Node node;
     private final Service handler;
     private final StaleWorkFilter staleWork;
-    private final RetryBudget[] budgets;
+    private final InnerBudget[] budgets;
     private final Counter shed;
 
     Door(Node node, Service handler) {
@@ -26,8 +20,8 @@ final class Door implements Service {
         this.handler = handler;
         this.staleWork = new StaleWorkFilter(node.loop());
         this.budgets = Arrays.stream(Flow.values())
-                .map(flow -> new RetryBudget(node.loop()))
-                .toArray(RetryBudget[]::new);
+                .map(flow -> new InnerBudget(node.loop()))
+                .toArray(InnerBudget[]::new);
         this.shed = Counter.builder()
                 .name("tallowpay_calls_shed_total")
                 .help("Calls that this node refused without starting them.")
@@ -60,11 +54,10 @@ final class Door implements Service {
         if (staleWork.shouldDrop(context.feedback().queuedNanos())) {
             return Cause.OVERLOADED;
         }
-        RetryBudget budget = budgets[context.flow().ordinal()];
-        if (!context.retry()) {
-            budget.fund(context.feedback().retryShare() * CHANCE_MARGIN);
-            return null;
-        }
-        return context.probe() || budget.admitBooked() ? null : Cause.RETRY_BUDGET;
+        InnerBudget budget = budgets[context.flow().ordinal()];
+        return budget.admits(
+                        context.retry(), context.probe(), context.feedback().retryShare())
+                ? null
+                : Cause.RETRY_BUDGET;
     }
 }

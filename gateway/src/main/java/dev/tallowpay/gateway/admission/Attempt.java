@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.MessageLite;
+import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Trace;
@@ -36,4 +37,5 @@ public record Attempt(
         Deadline deadline,
         int number,
         long patienceNanos,
-        @Nullable String ticket) {}
+        @Nullable String ticket)
+        implements Arrival {}

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.RetryPath;
+import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
@@ -13,7 +15,7 @@ import java.util.function.ToDoubleFunction;
 
 /** What the edge admitted, refused and booked. */
 final class EdgeMetrics {
-    private record Watched(Path path, String[] labels) {}
+    private record Watched(RetryPath path, String[] labels) {}
 
     private final PrometheusRegistry registry;
     private final CounterDataPoint[][] attempts = new CounterDataPoint[Flow.values().length][Visit.values().length];
@@ -45,7 +47,7 @@ final class EdgeMetrics {
         gauge(
                 "tallowpay_edge_retry_share_ratio",
                 "Retries per first attempt that every tier on the path allows.",
-                Path::share);
+                RetryPath::share);
         gauge(
                 "tallowpay_edge_booked_ahead_seconds",
                 "How far ahead the appointment book is full.",
@@ -69,7 +71,7 @@ final class EdgeMetrics {
         }
     }
 
-    void watch(Flow flow, int shard, Path path) {
+    void watch(Flow flow, int shard, RetryPath path) {
         paths.add(new Watched(path, new String[] {flow.label(), Integer.toString(shard)}));
     }
 
@@ -82,7 +84,7 @@ final class EdgeMetrics {
                 .register(registry);
     }
 
-    private void gauge(String name, String help, ToDoubleFunction<Path> value) {
+    private void gauge(String name, String help, ToDoubleFunction<RetryPath> value) {
         GaugeWithCallback.builder()
                 .name(name)
                 .help(help)

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.RateMeter;
+import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.rpc.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -11,20 +12,20 @@ final class Paths {
     private final double ownShare;
     private final EdgeMetrics metrics;
     private final RateMeter firstAttempts;
-    private final @Nullable Path[][] paths;
+    private final @Nullable RetryPath[][] paths;
 
     Paths(Clock clock, int shards, double ownShare, EdgeMetrics metrics) {
         this.clock = clock;
         this.ownShare = ownShare;
         this.metrics = metrics;
         this.firstAttempts = new RateMeter(clock.nanos());
-        this.paths = new Path[Flow.values().length][shards];
+        this.paths = new RetryPath[Flow.values().length][shards];
     }
 
-    Path of(Flow flow, int shard) {
-        Path path = paths[flow.ordinal()][shard];
+    RetryPath of(Flow flow, int shard) {
+        RetryPath path = paths[flow.ordinal()][shard];
         if (path == null) {
-            path = new Path(clock, firstAttempts, ownShare);
+            path = new RetryPath(clock, firstAttempts, ownShare);
             paths[flow.ordinal()][shard] = path;
             metrics.watch(flow, shard, path);
         }

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.IntentionSet;
 import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * <p>Gateways stand in a square. News goes along the origin's row, and from there down each column, so
  * 160 gateways need 24 links each. It is best effort: a lost digest lets one retry pass as new.
  */
-final class UnansweredIntentions {
+final class UnansweredIntentions implements IntentionSet {
     private static final int REMEMBERED = 1 << 20;
     private static final int LARGEST_SINGLE_ROW = 8;
     private static final Duration GATHER = Duration.ofMillis(20);
@@ -47,11 +48,13 @@ final class UnansweredIntentions {
         node.messenger().onMessage((from, message) -> receive(ByteBuffer.wrap(message)));
     }
 
-    boolean contains(long intention) {
+    @Override
+    public boolean contains(long intention) {
         return hashes.contains(intention);
     }
 
-    void add(long intention) {
+    @Override
+    public void add(long intention) {
         if (!hashes.contains(intention)) {
             alongRow.add(intention);
             downColumn.add(intention);
@@ -59,7 +62,8 @@ final class UnansweredIntentions {
         hashes.add(intention);
     }
 
-    void remove(long intention) {
+    @Override
+    public void remove(long intention) {
         hashes.remove(intention);
     }
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -10,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param ticket present if that return is booked
  */
 public record Verdict(
-        Reply reply, long retryAfterNanos, @Nullable String ticket) {}
+        Reply reply, long retryAfterNanos, @Nullable String ticket) {
+    Verdict(Reply reply, Hint hint) {
+        this(reply, hint.retryAfterNanos(), hint.ticket());
+    }
+}

@@ -1,18 +1,12 @@
-package dev.tallowpay.gateway.admission;
+package dev.tallowpay.overload;
 
-import dev.tallowpay.overload.AppointmentBook;
-import dev.tallowpay.overload.Clock;
-import dev.tallowpay.overload.RateMeter;
-import dev.tallowpay.overload.RetryBudget;
-import dev.tallowpay.rpc.Feedback;
-import dev.tallowpay.rpc.Reply;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 
-/** The retry budget and the appointment book of one flow and shard, at the share that its whole path allows. */
-final class Path {
-    /** A gateway with fewer first attempts a second than this is no danger to anybody. */
-    private static final double QUIET_GATEWAY_RATE = 10;
+/** The retry budget and the appointment book of one kind of request, at the share that every service on its path allows. Not thread-safe. */
+public final class RetryPath {
+    /** An edge with fewer first attempts a second than this is no danger to anybody. */
+    private static final double QUIET_EDGE_RATE = 10;
 
     /** First attempts a second that a path is assumed to have at least, so that a lone caller gets slots. */
     private static final double QUIET_FLOOR = 2;
@@ -20,15 +14,16 @@ final class Path {
     private static final double BUSY_FLOOR = 0.05;
 
     private final Clock clock;
-    private final RateMeter gatewayRate;
+    private final RateMeter edgeRate;
     private final double ownShare;
     private final RetryBudget budget;
     private final AppointmentBook book;
     private volatile double share;
 
-    Path(Clock clock, RateMeter gatewayRate, double ownShare) {
+    /** The meter counts first attempts, and is shared by all the paths of one edge. */
+    public RetryPath(Clock clock, RateMeter edgeRate, double ownShare) {
         this.clock = clock;
-        this.gatewayRate = gatewayRate;
+        this.edgeRate = edgeRate;
         this.ownShare = ownShare;
         this.budget = new RetryBudget(clock);
         this.book = new AppointmentBook(clock, new SplittableRandom());
@@ -36,7 +31,7 @@ final class Path {
     }
 
     void fund() {
-        gatewayRate.record(clock.nanos());
+        edgeRate.record(clock.nanos());
         budget.fund(share);
     }
 
@@ -45,23 +40,23 @@ final class Path {
     }
 
     /** Only an answer has been down the whole path; a refusal can but lower what is known. */
-    void learn(Reply reply, Feedback feedback) {
-        double allowed = Math.min(reply instanceof Reply.Answer ? ownShare : share, feedback.retryShare());
+    public void learn(boolean answered, double reportedShare) {
+        double allowed = Math.min(answered ? ownShare : share, reportedShare);
         if (allowed != share) {
             share = allowed;
         }
     }
 
     OptionalLong book(long patienceNanos) {
-        double floor = gatewayRate.perSecond(clock.nanos()) < QUIET_GATEWAY_RATE ? QUIET_FLOOR : BUSY_FLOOR;
+        double floor = edgeRate.perSecond(clock.nanos()) < QUIET_EDGE_RATE ? QUIET_FLOOR : BUSY_FLOOR;
         return book.book(share * Math.max(floor, budget.firstAttemptsPerSecond()), patienceNanos);
     }
 
-    long backlogNanos() {
+    public long backlogNanos() {
         return book.backlogNanos();
     }
 
-    double share() {
+    public double share() {
         return share;
     }
 }

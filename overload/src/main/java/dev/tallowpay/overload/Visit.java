@@ -1,9 +1,9 @@
-package dev.tallowpay.gateway.admission;
+package dev.tallowpay.overload;
 
 import java.util.Locale;
 
-/** What the gateway makes of an attempt. */
-enum Visit {
+/** What a {@link Reception} makes of an attempt. */
+public enum Visit {
     /** Nothing suggests that the intention has been sent before. */
     FIRST,
     /** A retry with a good ticket. */
@@ -11,7 +11,7 @@ enum Visit {
     /** Any other retry, whether it says so or was recognised. */
     WALK_IN;
 
-    String label() {
+    public String label() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

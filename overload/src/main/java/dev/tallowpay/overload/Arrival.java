@@ -1,0 +1,36 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Reception} needs to know of one attempt. */
+public interface Arrival {
+    /** The most that is kept back from a deadline, so that a timeout still reaches the caller with its ticket. */
+    Duration WAY_BACK = Duration.ofMillis(40);
+
+    /** A hash that all the attempts of one request share. */
+    long intention();
+
+    /** Whether the request is a write with an idempotency key. */
+    boolean keyed();
+
+    /** Which attempt the caller says this is, counting from 1; 0 if it does not say. */
+    int number();
+
+    /** How much longer the caller will wait for this intention; 0 if it does not say. */
+    long patienceNanos();
+
+    @Nullable
+    String ticket();
+
+    long arrivedAt();
+
+    /** When the caller stops waiting for this attempt. */
+    Deadline deadline();
+
+    /** When the work must end for its answer to get back in time. */
+    default Deadline workDeadline() {
+        long wayBack = Math.min(WAY_BACK.toNanos(), deadline().remainingNanos(arrivedAt()) / 8);
+        return new Deadline(deadline().nanos() - wayBack);
+    }
+}

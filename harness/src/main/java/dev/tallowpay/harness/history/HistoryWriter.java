@@ -4,13 +4,13 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Appends one event loop's entries to its files. A failure to write is thrown by {@link #close}. */
 public final class HistoryWriter implements Closeable {
@@ -31,13 +31,12 @@ public final class HistoryWriter implements Closeable {
 
     private final Map<Section, Output> outputs = new EnumMap<>(Section.class);
     private long entries;
-    private @Nullable IOException failure;
 
     public HistoryWriter(Part part, int lane) throws IOException {
         Files.createDirectories(part.history());
         for (Section section : Section.values()) {
             Path path = part.history().resolve(section.prefix() + lane + ".bin");
-            OutputStream file = Files.newOutputStream(path);
+            OutputStream file = new BackgroundOutput(path);
             outputs.put(section, new Output(file, CodedOutputStream.newInstance(file, BUFFER_BYTES)));
         }
     }
@@ -64,7 +63,7 @@ public final class HistoryWriter implements Closeable {
         try {
             Objects.requireNonNull(outputs.get(section)).coded().writeMessageNoTag(entry.build());
         } catch (IOException e) {
-            failure = e;
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -75,14 +74,8 @@ public final class HistoryWriter implements Closeable {
     @Override
     public void close() throws IOException {
         for (Output output : outputs.values()) {
-            try (OutputStream _ = output.file()) {
-                output.coded().flush();
-            } catch (IOException e) {
-                failure = e;
-            }
-        }
-        if (failure != null) {
-            throw new IOException("the history could not be written: " + failure.getMessage(), failure);
+            output.coded().flush();
+            output.file().close();
         }
     }
 }

@@ -1,0 +1,60 @@
+package dev.tallowpay.harness.history;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that is written by a thread of its own. The history shares a disk with stores that sync all the
+ * time, and an event loop that waited for that disk would send its requests in bunches.
+ */
+final class BackgroundOutput extends OutputStream {
+    /** About half a minute of one busy loop's history. Beyond it the loop waits, and the run shows the lag. */
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    private final OutputStream file;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("history").daemon().factory());
+    private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
+    private volatile @Nullable IOException failure;
+
+    BackgroundOutput(Path path) throws IOException {
+        file = Files.newOutputStream(path);
+    }
+
+    @Override
+    public void write(int oneByte) {
+        write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        room.acquireUninterruptibly(length);
+        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+        writer.execute(() -> {
+            try {
+                file.write(copy);
+            } catch (IOException e) {
+                failure = e;
+            }
+            room.release(length);
+        });
+    }
+
+    /** Waits for all that was written, and throws if any of it failed. */
+    @Override
+    public void close() throws IOException {
+        writer.close();
+        file.close();
+        IOException failed = failure;
+        if (failed != null) {
+            throw new IOException("the history could not be written: " + failed.getMessage(), failed);
+        }
+    }
+}

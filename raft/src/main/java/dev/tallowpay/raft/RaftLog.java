@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /** The storage, and how much of it is durable and committed. Every change to the storage goes through here. */
 final class RaftLog {
     /** What may wait in memory for a stalled disk. */
-    private static final long MAX_UNSYNCED_BYTES = 16 << 20;
+    private static final long MAX_UNSYNCED_BYTES = 8 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 

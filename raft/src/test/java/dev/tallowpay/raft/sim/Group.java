@@ -3,13 +3,17 @@ package dev.tallowpay.raft.sim;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
+import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Three simulated machines, their network, and clients that write to and read from all of them. */
 final class Group {
     static final int PREFERRED = 0;
+
+    record Letter(int from, int to, Message message) {}
 
     private final World world;
     private final Network network;
@@ -20,6 +24,7 @@ final class Group {
     private boolean clientsActive = true;
     private double pausesInAppend;
     private long snapshots;
+    private Consumer<Letter> eavesdropper = _ -> {};
 
     /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
     Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf) {
@@ -55,6 +60,23 @@ final class Group {
             }
         }
         world.after(world.between(1, 40), this::request);
+    }
+
+    boolean send(Letter letter) {
+        judge.sent(letter);
+        eavesdropper.accept(letter);
+        return resend(letter);
+    }
+
+    boolean resend(Letter letter) {
+        return network.send(
+                letter.from(),
+                letter.to(),
+                () -> machine(letter.to()).deliver(peer -> peer.raft().receive(letter.from(), letter.message())));
+    }
+
+    void eavesdrop(Consumer<Letter> listener) {
+        eavesdropper = listener;
     }
 
     World world() {

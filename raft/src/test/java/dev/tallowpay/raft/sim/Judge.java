@@ -2,12 +2,15 @@ package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Sees everything, forgets nothing, and throws at the first broken promise. */
 final class Judge {
@@ -17,6 +20,7 @@ final class Judge {
     private final List<AppState> history = new ArrayList<>(List.of(AppState.EMPTY));
 
     private final Map<Long, String> leaders = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, Integer>> votes = new HashMap<>();
     private final Set<Long> late = new HashSet<>();
     private final Set<Long> applied = new HashSet<>();
     private long lastAcknowledgedWrite;
@@ -30,6 +34,19 @@ final class Judge {
 
     void leads(long term, String process) {
         require(leaders.computeIfAbsent(term, _ -> process).equals(process), "two leaders in term " + term);
+    }
+
+    /** A vote is a promise, which must hold whatever becomes of the voter's disk. */
+    void sent(Group.Letter letter) {
+        Message message = letter.message();
+        NavigableMap<Long, Integer> given = votes.computeIfAbsent(letter.from(), _ -> new TreeMap<>());
+        if (message.hasVote() && !message.getVote().getPreVote()) {
+            require(given.computeIfAbsent(message.getTerm(), _ -> letter.to()) == letter.to(), "two votes in one term");
+        } else if (message.hasAppendReply()) {
+            require(
+                    given.higherKey(message.getTerm()) == null,
+                    "a replica followed a leader that it had voted to replace");
+        }
     }
 
     /** The command's deadline had passed, on its leader's clock, when it was appended. */

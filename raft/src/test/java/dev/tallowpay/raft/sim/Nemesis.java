@@ -1,6 +1,7 @@
 package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,10 +10,21 @@ import java.util.List;
  * time the group is mostly down, and a group that is down breaks no promise.
  */
 final class Nemesis {
+    private static final int NOBODY = -1;
+
     private final Group group;
     private final World world;
     private final List<Runnable> faults = new ArrayList<>();
+    private final List<Group.Letter> recorded = new ArrayList<>();
     private long disksLost;
+    /** The chance that a vote, or a new leader's first messages, set off a fault at once. */
+    private double ambush;
+    /** The chance that an old message is delivered again when a replica asks for reports or votes. */
+    private double echo;
+
+    private int target = NOBODY;
+    private long lastTerm;
+    private int lettersInTerm;
 
     Nemesis(Group group) {
         this.group = group;
@@ -30,11 +42,46 @@ final class Nemesis {
                 () -> group.network()
                         .setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
                 () -> group.setPausesInAppend(world.random().nextDouble(0.05)),
+                () -> victim().deliver(server -> server.skipClock(world.between(100, 5_000))),
                 () -> loseDisk(true),
                 () -> loseDisk(false));
         while (faults.size() < 2) {
             all.stream().filter(fault -> world.chance(0.6)).forEach(faults::add);
         }
+        ambush = world.chance(0.3) ? 0 : world.random().nextDouble(0.25);
+        echo = world.chance(0.5) ? 0 : world.random().nextDouble(0.3);
+        group.setPausesInAppend(0.01);
+        group.eavesdrop(this::overhear);
+    }
+
+    /** The dangerous moments last a millisecond, and faults at random times seldom hit them. */
+    private void overhear(Group.Letter letter) {
+        Message message = letter.message();
+        if (message.hasVote() || message.hasReport() || message.hasCanvass()) {
+            recorded.add(letter);
+        }
+        if (message.hasInquiry() || message.hasCanvass()) {
+            for (int i = 0; i < 4 && !recorded.isEmpty() && world.chance(echo); i++) {
+                group.resend(recorded.get(world.random().nextInt(recorded.size())));
+            }
+        }
+        if (message.getTerm() > lastTerm) {
+            lastTerm = message.getTerm();
+            lettersInTerm = 0;
+        }
+        if (++lettersInTerm < 16 && world.chance(ambush)) {
+            world.after(world.between(0.01, 2), () -> strikeAt(world.chance(0.5) ? letter.from() : letter.to()));
+        }
+    }
+
+    private void strikeAt(int replica) {
+        target = replica;
+        strikeOnce();
+        target = NOBODY;
+    }
+
+    private void strikeOnce() {
+        faults.get(world.random().nextInt(faults.size())).run();
     }
 
     long disksLost() {
@@ -46,12 +93,15 @@ final class Nemesis {
         for (int i = 0; i < times; i++) {
             world.runFor(world.between(1, slowestMillis) / World.MILLIS);
             victim().backUp();
-            faults.get(world.random().nextInt(faults.size())).run();
+            strikeOnce();
         }
     }
 
     /** Faults that were given a length still run it out, and late messages still arrive. */
     void relent() {
+        ambush = 0;
+        echo = 0;
+        group.world().runFor(2);
         group.network().heal();
         group.network().setMischief(0);
         group.setPausesInAppend(0);
@@ -61,6 +111,9 @@ final class Nemesis {
 
     /** Leaders are struck more often than their share. */
     private int number() {
+        if (target != NOBODY) {
+            return target;
+        }
         List<Integer> leaders = group.leaders();
         return !leaders.isEmpty() && world.chance(0.3)
                 ? leaders.getLast()

@@ -108,8 +108,7 @@ final class Server implements Host {
 
     @Override
     public boolean send(int to, Message message) {
-        return group.network()
-                .send(self, to, () -> group.machine(to).deliver(peer -> peer.raft.receive(self, message)));
+        return group.send(new Group.Letter(self, to, message));
     }
 
     @Override

@@ -15,7 +15,7 @@ class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("sim.first", 0);
     private static final long SEEDS = Long.getLong("sim.seeds", 1_000);
 
-    private record Run(
+    record Run(
             long seed,
             String failure,
             long writes,
@@ -83,7 +83,7 @@ class SimulationTest {
         return runs.stream().mapToLong(count).sum();
     }
 
-    private static List<Run> runAll(long first, long seeds, IntFunction<Witnesses> witnesses) {
+    static List<Run> runAll(long first, long seeds, IntFunction<Witnesses> witnesses) {
         return LongStream.range(first, first + seeds)
                 .parallel()
                 .mapToObj(seed -> run(seed, witnesses))

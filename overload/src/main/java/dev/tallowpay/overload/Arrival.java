@@ -28,6 +28,14 @@ public interface Arrival {
     /** When the caller stops waiting for this attempt. */
     Deadline deadline();
 
+    /**
+     * Whether the request settles the fate of an earlier one. Its caller has no other way to learn that,
+     * so it is never taken for a retry unless it says so.
+     */
+    default boolean endsDoubt() {
+        return false;
+    }
+
     /** When the work must end for its answer to get back in time. */
     default Deadline workDeadline() {
         long wayBack = Math.min(WAY_BACK.toNanos(), deadline().remainingNanos(arrivedAt()) / 8);

@@ -9,9 +9,16 @@ public final class InnerBudget {
     private static final double CHANCE_MARGIN = 1.1;
 
     private final RetryBudget budget;
+    private final BurstGuard bursts;
 
     public InnerBudget(Clock clock) {
         this.budget = new RetryBudget(clock);
+        this.bursts = new BurstGuard(clock);
+    }
+
+    /** Notes how long a call waited to be read, in a service that calls others. See {@link BurstGuard}. */
+    public void observeWait(long nanos) {
+        bursts.observe(nanos);
     }
 
     /** Counts a call, and says whether it may go on. Only a retry is ever turned away. */
@@ -20,6 +27,6 @@ public final class InnerBudget {
             budget.fund(share * CHANCE_MARGIN);
             return true;
         }
-        return probe || budget.admitBooked();
+        return probe || (budget.admitBooked() && !bursts.displacesRetry());
     }
 }

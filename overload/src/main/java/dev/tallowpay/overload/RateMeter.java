@@ -26,6 +26,10 @@ public final class RateMeter {
         return Math.max(0, countAt(now) - 1) * 1e9 / spanNanos;
     }
 
+    public long nanosSinceLast(long now) {
+        return now - updatedAt;
+    }
+
     private double countAt(long now) {
         return count * Math.exp((updatedAt - now) / MEMORY_NANOS);
     }

@@ -14,8 +14,6 @@ public final class Reception {
         REFUSED
     }
 
-    private static final long DESERTED_NANOS = Duration.ofMillis(500).toNanos();
-
     /** Assumed of a caller who does not say. */
     private static final long USUAL_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -30,18 +28,18 @@ public final class Reception {
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
-    private long lastFirstAttempt;
-
     public Reception(Clock clock, IntentionSet unanswered) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
         this.surgeHold = new SurgeHold(clock);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
-        this.lastFirstAttempt = clock.nanos() - DESERTED_NANOS;
     }
 
     public Visit recognise(Arrival attempt) {
+        if (attempt.number() == 0 && attempt.endsDoubt()) {
+            return Visit.FIRST;
+        }
         if (attempt.ticket() != null) {
             return tickets.redeem(attempt.ticket(), attempt.intention()) ? Visit.BOOKED : Visit.WALK_IN;
         }
@@ -55,16 +53,14 @@ public final class Reception {
 
     /** A first attempt funds its path's budget, and a retry spends it. */
     public Entry admit(Visit visit, RetryPath path) {
-        long now = clock.nanos();
         if (visit == Visit.FIRST) {
-            lastFirstAttempt = now;
             path.fund();
             return Entry.ADMITTED;
         }
         if (path.admits(visit)) {
             return Entry.ADMITTED;
         }
-        return now - lastFirstAttempt > DESERTED_NANOS && whenDeserted.tryTake(now) ? Entry.AS_PROBE : Entry.REFUSED;
+        return path.deserted() && whenDeserted.tryTake(clock.nanos()) ? Entry.AS_PROBE : Entry.REFUSED;
     }
 
     public void answered(Arrival attempt, Visit visit) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.overload;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 
@@ -13,20 +14,24 @@ public final class RetryPath {
 
     private static final double BUSY_FLOOR = 0.05;
 
+    private static final long DESERTED_NANOS = Duration.ofMillis(500).toNanos();
+
     private final Clock clock;
     private final RateMeter edgeRate;
     private final double ownShare;
     private final RetryBudget budget;
     private final AppointmentBook book;
+    private final BurstGuard bursts;
     private volatile double share;
 
-    /** The meter counts first attempts, and is shared by all the paths of one edge. */
+    /** The meter counts first attempts, and is shared by the paths of one edge that carry the same kind of request. */
     public RetryPath(Clock clock, RateMeter edgeRate, double ownShare) {
         this.clock = clock;
         this.edgeRate = edgeRate;
         this.ownShare = ownShare;
         this.budget = new RetryBudget(clock);
         this.book = new AppointmentBook(clock, new SplittableRandom());
+        this.bursts = new BurstGuard(clock);
         this.share = ownShare;
     }
 
@@ -36,7 +41,17 @@ public final class RetryPath {
     }
 
     boolean admits(Visit retry) {
-        return retry == Visit.BOOKED ? budget.admitBooked() : budget.admitWalkIn();
+        return (retry == Visit.BOOKED ? budget.admitBooked() : budget.admitWalkIn()) && !bursts.displacesRetry();
+    }
+
+    /** Whether first attempts have stopped, and with them the budget's income. */
+    boolean deserted() {
+        return edgeRate.nanosSinceLast(clock.nanos()) > DESERTED_NANOS;
+    }
+
+    /** Notes how long an attempt waited to be read. See {@link BurstGuard}. */
+    public void observeWait(long nanos) {
+        bursts.observe(nanos);
     }
 
     /** Only an answer has been down the whole path; a refusal can but lower what is known. */

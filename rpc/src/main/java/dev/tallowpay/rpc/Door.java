@@ -55,6 +55,9 @@ final class Door implements Service {
             return Cause.OVERLOADED;
         }
         InnerBudget budget = budgets[context.flow().ordinal()];
+        if (node.self().tier() != Tier.STORE) {
+            budget.observeWait(context.feedback().queuedNanos());
+        }
         return budget.admits(
                         context.retry(), context.probe(), context.feedback().retryShare())
                 ? null

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.MessageLite;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
@@ -38,4 +39,9 @@ public record Attempt(
         int number,
         long patienceNanos,
         @Nullable String ticket)
-        implements Arrival {}
+        implements Arrival {
+    @Override
+    public boolean endsDoubt() {
+        return request instanceof Request asked && asked.hasCloseKey();
+    }
+}

@@ -59,6 +59,7 @@ public final class CoordinatedEdge implements Edge {
             refuse(attempt, visit, path, Cause.OVERLOADED, done);
             return;
         }
+        path.observeWait(now - attempt.arrivedAt());
         Reception.Entry entry = reception.admit(visit, path);
         if (entry == Reception.Entry.REFUSED) {
             refuse(attempt, visit, path, Cause.RETRY_BUDGET, done);

@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.RateMeter;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.rpc.Flow;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's paths, each made when it is first used. */
@@ -11,21 +12,23 @@ final class Paths {
     private final Clock clock;
     private final double ownShare;
     private final EdgeMetrics metrics;
-    private final RateMeter firstAttempts;
+    private final RateMeter[] firstAttempts;
     private final @Nullable RetryPath[][] paths;
 
     Paths(Clock clock, int shards, double ownShare, EdgeMetrics metrics) {
         this.clock = clock;
         this.ownShare = ownShare;
         this.metrics = metrics;
-        this.firstAttempts = new RateMeter(clock.nanos());
+        this.firstAttempts = Arrays.stream(Flow.values())
+                .map(flow -> new RateMeter(clock.nanos()))
+                .toArray(RateMeter[]::new);
         this.paths = new RetryPath[Flow.values().length][shards];
     }
 
     RetryPath of(Flow flow, int shard) {
         RetryPath path = paths[flow.ordinal()][shard];
         if (path == null) {
-            path = new RetryPath(clock, firstAttempts, ownShare);
+            path = new RetryPath(clock, firstAttempts[flow.ordinal()], ownShare);
             paths[flow.ordinal()][shard] = path;
             metrics.watch(flow, shard, path);
         }

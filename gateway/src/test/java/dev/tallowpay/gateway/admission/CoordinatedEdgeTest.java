@@ -3,9 +3,12 @@ package dev.tallowpay.gateway.admission;
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,27 @@ class CoordinatedEdgeTest {
         bench.runUntil(50 * SECOND);
 
         assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,200", "false,10"})
+    void whoeverAskedInVainDuringAStallIsAnsweredAfterItThoughNothingFundsTheirFlow(boolean closing, int callers) {
+        var bench = new EdgeBench(1);
+        Request.Builder request = Request.newBuilder();
+        if (closing) {
+            request.getCloseKeyBuilder();
+        }
+        long[] intentions = random.longs(callers).toArray();
+        arrive(bench, 1, Manner.UNMARKED, true);
+        bench.down = true;
+        Arrays.stream(intentions).forEach(intention -> bench.ask(request.build(), intention, verdict -> {}));
+        bench.runUntil(4 * SECOND);
+        bench.down = false;
+
+        List<Reply> replies = new ArrayList<>();
+        Arrays.stream(intentions)
+                .forEach(intention -> bench.ask(request.build(), intention, verdict -> replies.add(verdict.reply())));
+        assertThat(replies).hasSize(callers).hasOnlyElementsOfType(Reply.Answer.class);
     }
 
     private void arrive(EdgeBench bench, int gateways, Manner manner, boolean mixed) {

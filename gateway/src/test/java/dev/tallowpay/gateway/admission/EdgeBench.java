@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.Empty;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.Cause;
@@ -81,6 +82,28 @@ final class EdgeBench implements Loop {
                                 number,
                                 patienceNanos,
                                 ticket),
+                        done);
+    }
+
+    /** Sends an unmarked request that has no key. */
+    void ask(Request request, long intention, Consumer<Verdict> done) {
+        edges.getFirst()
+                .submit(
+                        new Attempt(
+                                Flow.ACCOUNT,
+                                0,
+                                request,
+                                Trace.NONE,
+                                intention,
+                                false,
+                                intention,
+                                intention,
+                                1,
+                                now,
+                                new Deadline(now + 2 * SECOND),
+                                0,
+                                0,
+                                null),
                         done);
     }
 

@@ -1,0 +1,45 @@
+package dev.tallowpay.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BurstGuardTest {
+    private static final long MILLI = 1_000_000;
+
+    private final Timeline time = new Timeline();
+    private final BurstGuard guard = new BurstGuard(time);
+
+    @Test
+    void eachCallThatAHiccupHeldUpDisplacesOneRetry() {
+        steady(5, MILLI);
+        time.runUntil(5.1);
+        IntStream.range(0, 100).forEach(held -> guard.observe((100 - held) * MILLI));
+        assertThat(displaced()).isBetween(80L, 85L);
+    }
+
+    @Test
+    void aBurstIsForgottenAfterASecond() {
+        guard.observe(100 * MILLI);
+        time.runUntil(1.1);
+        assertThat(displaced()).isZero();
+    }
+
+    @Test
+    void aSteadyWaitIsNoBurst() {
+        steady(5, 60 * MILLI);
+        assertThat(displaced()).isZero();
+    }
+
+    private void steady(int seconds, long waitNanos) {
+        for (int millis = 1; millis <= seconds * 1000; millis++) {
+            time.runUntil(millis / 1e3);
+            guard.observe(waitNanos);
+        }
+    }
+
+    private long displaced() {
+        return IntStream.range(0, 1000).filter(retry -> guard.displacesRetry()).count();
+    }
+}

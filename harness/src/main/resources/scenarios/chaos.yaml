@@ -1,4 +1,4 @@
-# Two storms of overlapping faults, whose kinds, victims and times are drawn from --seed.
+# A storm of overlapping faults, whose kinds, victims and times are drawn from --seed.
 streams:
   checkouts:
     mix: checkout
@@ -7,4 +7,3 @@ streams:
   retail: {mix: retail, rate: 15%}
 chaos:
   - {at: 5s, for: 10s, faults: 3}
-  - {at: 45s, for: 10s, faults: 2}

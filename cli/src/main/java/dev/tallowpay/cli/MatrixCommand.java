@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.harness.check.Report.Verdict;
 import dev.tallowpay.harness.drill.DrillOptions;
 import dev.tallowpay.harness.matrix.Case;
+import dev.tallowpay.harness.matrix.Chain;
 import dev.tallowpay.harness.matrix.Matrix;
 import dev.tallowpay.harness.matrix.Row;
 import dev.tallowpay.policies.PolicyName;
@@ -33,6 +34,9 @@ final class MatrixCommand implements Callable<Integer> {
     @Option(names = "--parts", paramLabel = "N", description = "How many machines share the cases. Default: 1.")
     private int parts = 1;
 
+    @Option(names = "--chain", paramLabel = "N", description = "Runs up to N cases in one drill, to save time. Default: 1.")
+    private int chain = 1;
+
     @Option(names = "--table", description = "Runs nothing; prints the table of the results found under O.")
     private boolean tableOnly;
 
@@ -40,7 +44,7 @@ final class MatrixCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         DrillOptions common = run.drill("ledger-stall", PolicyName.COORDINATED, 1, null);
         if (!tableOnly) {
-            Matrix.run(cases(), common, System.err::println);
+            Matrix.run(Chain.of(cases(), chain), common, System.err::println);
         }
         List<Row> rows = Matrix.rows(common.out());
         if (rows.isEmpty()) {
@@ -56,6 +60,9 @@ final class MatrixCommand implements Callable<Integer> {
     }
 
     private List<Case> cases() {
+        if (chain < 1) {
+ throw new InputException("--chain must be at least 1");
+}
         if (part < 0 || part >= parts) {
             throw new InputException("--part must be from 0 to one less than --parts");
         }
@@ -66,9 +73,6 @@ final class MatrixCommand implements Callable<Integer> {
             throw new InputException("no case is left to run; names look like "
                     + Case.all().getFirst().name() + " and chaos-1");
         }
-        return IntStream.range(0, matching.size())
-                .filter(i -> i % parts == part)
-                .mapToObj(matching::get)
-                .toList();
+        return Chain.share(matching, part, parts);
     }
 }

@@ -4,14 +4,15 @@ import dev.tallowpay.harness.faults.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One drill of the fault matrix.
+ * One cell of the fault matrix.
  *
- * @param scenario the text of its scenario file; null for the shipped {@code chaos}
+ * @param storm whether it belongs under {@code chaos} in a scenario, in place of {@code faults}
+ * @param keys its entry there, but for id and times
+ * @param recoveryGoalS tighter than the promise's 15 s, except for a storm
  */
-public record Case(String name, @Nullable String scenario, long seed) {
+public record Case(String name, boolean storm, String keys, int lengthS, int recoveryGoalS) {
     private static final List<Integer> LENGTHS_S = List.of(4, 10);
     private static final int CHAOS_SEEDS = 20;
 
@@ -28,7 +29,12 @@ public record Case(String name, @Nullable String scenario, long seed) {
         }
 
         boolean suit(FaultKind kind) {
-            return kind.layer() != FaultKind.Layer.DISK || this == LEADERS || (this == STORE && !kind.losesDisk());
+            return switch (kind) {
+                case FREEZE, CRASH, DROP, HOLD -> true;
+                case CPU_STARVATION, ROLLING_RESTART, CLOCK_STEP, RESET, DELAY -> this != LEADERS;
+                case SLOW_SYNC, STALLED_SYNC, FULL_DISK, POWER_LOSS -> this == STORE;
+                case EMPTY_DISK, OLD_DISK -> this == LEADERS;
+            };
         }
     }
 
@@ -43,32 +49,32 @@ public record Case(String name, @Nullable String scenario, long seed) {
             }
         }
         for (int seed = 1; seed <= CHAOS_SEEDS; seed++) {
-            cases.add(new Case("chaos-" + seed, null, seed));
+            cases.add(new Case("chaos-" + seed, true, "seed: " + seed, 10, 15));
         }
         return cases;
+    }
+
+    /** A storm's faults carry its id, and then their tier and kind. */
+    boolean owns(String faultId) {
+        return faultId.equals(name) || faultId.startsWith(name + "-");
     }
 
     private static Case of(FaultKind kind, Victims victims, int seconds) {
         String target = victims == Victims.LEADERS ? "role: leader" : "tier: " + victims.label();
         String peer = victims == Victims.GATEWAY && kind.layer() == FaultKind.Layer.NETWORK ? ", peer: clients" : "";
-        String scenario = """
-                streams:
-                  checkouts: {mix: checkout, rate: 85%%}
-                faults:
-                  - {kind: %s, target: {%s}, at: 5s, for: %ds%s}
-                thresholds:
-                  - {metric: recovery_s, max: %d}
-                """.formatted(kind.label(), target, seconds, peer, recoveryGoalS(kind, victims));
-        return new Case("%s-%s-%ds".formatted(kind.label(), victims.label(), seconds), scenario, 1);
+        return new Case(
+                "%s-%s-%ds".formatted(kind.label(), victims.label(), seconds),
+                false,
+                "kind: %s, target: {%s}%s".formatted(kind.label(), target, peer),
+                seconds,
+                recoveryGoalS(kind, victims));
     }
 
-    /** The goals are tighter than the promise's 15 s. */
     private static int recoveryGoalS(FaultKind kind, Victims victims) {
         return switch (kind) {
             case FREEZE -> 1;
             case CPU_STARVATION, CLOCK_STEP, SLOW_SYNC, STALLED_SYNC, DROP, RESET, DELAY, HOLD -> 2;
-            case CRASH, ROLLING_RESTART, FULL_DISK, POWER_LOSS, EMPTY_DISK, OLD_DISK ->
-                victims == Victims.LEADERS ? 2 : 5;
+            case CRASH, ROLLING_RESTART, FULL_DISK, POWER_LOSS, EMPTY_DISK, OLD_DISK -> victims == Victims.LEADERS ? 2 : 5;
         };
     }
 }

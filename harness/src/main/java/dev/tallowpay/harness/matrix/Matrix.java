@@ -9,6 +9,10 @@ import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.history.Part;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.util.stream.IntStream;
+import dev.tallowpay.harness.drill.Summary;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,44 +24,39 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Runs cases of the fault matrix one after the other, each in a folder of its own. */
+/** Runs chains of the fault matrix one after the other, each in a folder of its own. */
 public final class Matrix {
-    private static final String ROW = "row.json";
+    private static final String ROWS = "rows.json";
 
     private Matrix() {}
 
     /**
-     * Runs the cases. Histories are large, so only those of runs that broke a promise are kept.
+     * Runs the chains. Histories are large, so only those of drills that did not pass are kept.
      *
      * @param common the options of every drill; capacity is measured once, with its scenario, if not given
      */
-    public static void run(List<Case> cases, DrillOptions common, Consumer<String> notes)
+    public static void run(List<Chain> chains, DrillOptions common, Consumer<String> notes)
             throws IOException, InterruptedException {
         double capacityPerS = common.capacityPerS() != null ? common.capacityPerS() : Drill.capacityFor(common, notes);
-        for (int i = 0; i < cases.size(); i++) {
-            Case next = cases.get(i);
-            notes.accept("case %d of %d: %s".formatted(i + 1, cases.size(), next.name()));
-            Path folder = Files.createDirectories(common.out().resolve(next.name()));
-            String scenario = next.scenario() == null
-                    ? "chaos"
-                    : Files.writeString(folder.resolve(next.name() + ".yaml"), next.scenario())
-                            .toString();
-            Row row = run(
-                    next,
-                    new DrillOptions(
-                            scenario, folder, common.topology(), common.policy(), next.seed(), capacityPerS, null));
-            Json.write(folder.resolve(ROW), row);
-            notes.accept(row.line());
+        for (int i = 0; i < chains.size(); i++) {
+            Chain chain = chains.get(i);
+            notes.accept("drill %d of %d: %s".formatted(i + 1, chains.size(), chain.name()));
+            Path folder = Files.createDirectories(common.out().resolve(chain.name()));
+            Path scenario = Files.writeString(folder.resolve(chain.name() + ".yaml"), chain.scenario());
+            List<Row> rows = run(chain, new DrillOptions(scenario.toString(), folder, common.topology(), common.policy(), common.seed(), capacityPerS, null));
+            Json.write(folder.resolve(ROWS), rows);
+            rows.forEach(row -> notes.accept(row.line()));
         }
     }
 
     /** The rows found under this folder, in the matrix's order. A case that was run twice shows twice. */
     public static List<Row> rows(Path folder) throws IOException {
         Map<String, List<Row>> found = new HashMap<>();
-        try (Stream<Path> files = Files.find(folder, 4, (file, _) -> file.endsWith(ROW))) {
+        try (Stream<Path> files = Files.find(folder, 4, (file, _) -> file.endsWith(ROWS))) {
             for (Path file : files.sorted().toList()) {
-                Row row = Json.read(file, Row.class);
-                found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
+for (Row row : Json.read(file, Row[].class)) {
+found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
+}
             }
         }
         return Case.all().stream()
@@ -65,20 +64,18 @@ public final class Matrix {
                 .toList();
     }
 
-    private static Row run(Case next, DrillOptions options) throws IOException, InterruptedException {
-        Queue<String> log = new ConcurrentLinkedQueue<>();
-        try {
-            Report report = Drill.run(options, log::add);
-            if (!report.promises().containsValue(Status.BROKEN)) {
+    private static List<Row> run(Chain chain, DrillOptions options) throws IOException, InterruptedException {
+        try (PrintStream log = new PrintStream(options.out().resolve("drill.log").toFile(), UTF_8)) {
+            Report report = Drill.run(options, log::println);
+            log.println(Summary.of(report));
+            if (report.verdict() == Report.Verdict.PASS) {
                 Part part = new Part(options.out(), 0);
                 Folders.delete(part.history());
                 Folders.delete(part.nodes());
             }
-            return Row.of(next.name(), report);
+            return IntStream.range(0, chain.cases().size()).mapToObj(i -> Row.of(chain, i, report)).toList();
         } catch (IOException | ClusterException e) {
-            return Row.aborted(next.name(), e.toString());
-        } finally {
-            Files.write(options.out().resolve("drill.log"), log);
+            return chain.cases().stream().map(each -> Row.aborted(each.name(), e.toString())).toList();
         }
     }
 }

@@ -2,8 +2,11 @@ package dev.tallowpay.harness.matrix;
 
 import dev.tallowpay.harness.check.Finding;
 import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.check.Report.FaultResult;
+import dev.tallowpay.harness.check.Report.Verdict;
 import dev.tallowpay.harness.check.Status;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -12,50 +15,79 @@ import java.util.Objects;
 /**
  * What came of one case. With several faults, each figure is the worst.
  *
+ * @param verdict on the promises; a missed goal is only noted
  * @param cells the figures, as shown
- * @param trouble each check that did not hold, and each reason why the run is void
+ * @param remarks each check that did not hold, each reason why the run is void, and a missed goal
  */
-public record Row(String name, Report.Verdict verdict, List<String> cells, List<String> trouble) {
+public record Row(String name, Verdict verdict, List<String> cells, List<String> remarks) {
     public static final String HEADER = """
-            | Case | Offered/s | Promises held | Recovery (s) | Worst amplification | Checkouts finished | Verdict |
-            |---|--:|--:|--:|--:|--:|---|""";
+            | Case | Offered/s | Recovery (s) | Worst amplification | Refusal p99 (ms) | Five promises | Remarks |
+            |---|--:|--:|--:|--:|---|---|""";
 
-    static Row of(String name, Report report) {
-        List<String> trouble = new ArrayList<>(report.voidCauses());
-        for (Finding finding : report.findings()) {
-            if (finding.status() == Status.BROKEN) {
-                trouble.add(finding.name() + ": " + finding.measured());
-            }
-        }
-        double recoveryS = report.faults().stream()
+    private static final double MOST_AMPLIFICATION = 1.2;
+
+    /** Amplification and recovery are judged for each case. Any other check that fails counts against the whole chain. */
+    static Row of(Chain chain, int position, Report report) {
+        Case subject = chain.cases().get(position);
+        List<FaultResult> faults = report.faults().stream().filter(fault -> subject.owns(fault.id())).toList();
+        double recoveryS = faults.stream()
                 .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY))
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
-        double finished = report.faults().stream()
-                .mapToDouble(fault -> Objects.requireNonNullElse(fault.checkoutsFinishedShare(), 1.0))
-                .min()
-                .orElse(1);
-        List<String> cells = List.of(
-                "%,.0f".formatted(report.offeredPerS()),
-                Collections.frequency(report.promises().values(), Status.HELD) + " of 5",
-                Double.isFinite(recoveryS) ? "%.1f".formatted(recoveryS) : "never",
-                "%.3f"
-                        .formatted(report.amplification().values().stream()
-                                .max(Double::compare)
-                                .orElse(0.0)),
-                "%.1f%%".formatted(100 * finished));
-        return new Row(name, report.verdict(), cells, trouble);
+        double amplification = worstAmplification(chain, position, report);
+        List<String> broken = new ArrayList<>();
+        for (Finding finding : report.findings()) {
+            boolean fails = switch (finding.name()) {
+                case "amplification" -> finding.status() == Status.NOT_RUN || amplification > MOST_AMPLIFICATION;
+                case "recovery" -> Double.isInfinite(recoveryS) || finding.evidence().stream().anyMatch(line -> !concernsAnother(line, chain, subject));
+                default -> finding.status() != Status.HELD;
+            };
+            if (fails) {
+                broken.add(finding.name());
+            }
+        }
+        List<String> voidCauses = report.voidCauses().stream().filter(cause -> !concernsAnother(cause, chain, subject)).toList();
+        List<String> remarks = new ArrayList<>(broken);
+        remarks.addAll(voidCauses);
+        if (recoveryS > subject.recoveryGoalS()) {
+            remarks.add("missed the goal of " + subject.recoveryGoalS() + " s");
+        }
+        Verdict verdict = !voidCauses.isEmpty() ? Verdict.VOID : broken.isEmpty() ? Verdict.PASS : Verdict.FAIL;
+        return new Row(
+                subject.name(),
+                verdict,
+                List.of(
+                        "%,.0f".formatted(report.offeredPerS()),
+                        Double.isFinite(recoveryS) ? "%.1f".formatted(recoveryS) : "not seen",
+                        "%.3f".formatted(amplification),
+                        "%.0f".formatted(faults.stream().mapToDouble(FaultResult::refusalP99Ms).max().orElse(0))),
+                remarks);
     }
 
     /** A run that came to no report. */
     static Row aborted(String name, String cause) {
-        return new Row(name, Report.Verdict.VOID, Collections.nCopies(5, ""), List.of(cause));
+        return new Row(name, Verdict.VOID, Collections.nCopies(4, ""), List.of(cause));
     }
 
     /** A line of a Markdown table. */
     public String line() {
-        String why = trouble.isEmpty() ? "" : ": " + String.join("; ", trouble).replaceAll("[|\\s]+", " ");
-        return "| %s | %s | %s%s |"
-                .formatted(name, String.join(" | ", cells), verdict.name().toLowerCase(Locale.ROOT), why);
+        return "| %s | %s | %s | %s |".formatted(
+                name, String.join(" | ", cells), verdict.name().toLowerCase(Locale.ROOT), String.join("; ", remarks).replaceAll("[|\\s]+", " "));
+    }
+
+    /** The checker starts a line about a fault with its id, and the timeline quotes it. */
+    private static boolean concernsAnother(String line, Chain chain, Case subject) {
+        String id = line.replaceFirst("(?s)^(?:fault ')?([^:']*).*", "$1");
+        return !subject.owns(id) && chain.cases().stream().anyMatch(each -> each.owns(id));
+    }
+
+    /** Over the windows from the one that the fault begins in until the next case's. */
+    private static double worstAmplification(Chain chain, int position, Report report) {
+        long from = position == 0 ? 0 : Math.round((chain.startS(position) - 1) / report.series().stepS());
+        long to = position == chain.cases().size() - 1 ? Long.MAX_VALUE : Math.round((chain.startS(position + 1) - 1) / report.series().stepS());
+        return report.series().amplification().values().stream()
+                .flatMapToDouble(ratios -> Arrays.stream(ratios).limit(to).skip(from))
+                .max()
+                .orElse(0);
     }
 }

@@ -28,6 +28,9 @@ final class FaultReader {
     private static final String PERMANENT = "ever";
     private static final Duration SHORTEST = Duration.ofMillis(10);
 
+    /** Keeps the second storm of one seed from being the first of the next. */
+    private static final long SEED_STRIDE = 1L << 32;
+
     private final TargetReader targets;
     private final List<Slot> slots;
     private final boolean severalMachines;
@@ -46,11 +49,10 @@ final class FaultReader {
                 scenario.optional("faults").map(YamlValue::asList).orElse(List.of())) {
             plans.addAll(fault(fault));
         }
-        SplittableRandom random = new SplittableRandom(seed);
         List<YamlValue> storms =
                 scenario.optional("chaos").map(YamlValue::asList).orElse(List.of());
         for (int i = 0; i < storms.size(); i++) {
-            plans.addAll(storm(storms.get(i)).draw("storm" + (i + 1), random));
+            plans.addAll(storm(storms.get(i), i, seed));
         }
         plans.sort(Comparator.comparing(FaultPlan::at));
         return plans;
@@ -61,10 +63,7 @@ final class FaultReader {
                 "id", "kind", "target", "at", "for", "repeat", "delay", "step", "cpu", "peer", "direction", "external");
         boolean external = map.optional("external").map(YamlValue::asBoolean).orElse(false);
         FaultKind kind = external ? map.required("kind").asEnum(FaultKind.class) : kind(map.required("kind"));
-        String id = map.optional("id").map(YamlValue::asString).orElse(kind.label());
-        if (!ids.add(id)) {
-            throw map.error("two faults are called '" + id + "'; give each its own id");
-        }
+        String id = unique(map, map.optional("id").map(YamlValue::asString).orElse(kind.label()));
         Target target = targets.read(map.required("target"));
         if (!external
                 && kind.layer() == Layer.DISK
@@ -89,8 +88,8 @@ final class FaultReader {
                 .toList();
     }
 
-    private Chaos storm(YamlValue value) {
-        YamlMap map = value.asMap("at", "for", "faults", "kinds");
+    private List<FaultPlan> storm(YamlValue value, int position, long runSeed) {
+        YamlMap map = value.asMap("id", "seed", "at", "for", "faults", "kinds");
         Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
         kinds.removeIf(kind -> severalMachines && kind.layer() == Layer.NETWORK);
         if (map.has("kinds")) {
@@ -104,7 +103,16 @@ final class FaultReader {
         int faults = map.optional("faults")
                 .map(count -> count.asInt(1, Tier.values().length))
                 .orElse(3);
-        return new Chaos(start(map.required("at")), length, faults, kinds);
+        String id = unique(map, map.optional("id").map(YamlValue::asString).orElse("storm" + (position + 1)));
+        long seed = map.optional("seed").map(own -> own.asLong(0, Long.MAX_VALUE)).orElse(runSeed + position * SEED_STRIDE);
+        return new Chaos(start(map.required("at")), length, faults, kinds).draw(id, new SplittableRandom(seed));
+    }
+
+    private String unique(YamlMap map, String id) {
+        if (!ids.add(id)) {
+            throw map.error("two faults are called '" + id + "'; give each its own id");
+        }
+        return id;
     }
 
     private FaultKind kind(YamlValue value) {

@@ -9,6 +9,7 @@ import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.load.Arrivals;
 import dev.tallowpay.harness.load.Rate;
 import dev.tallowpay.harness.matrix.Case;
+import dev.tallowpay.harness.matrix.Chain;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,10 +47,8 @@ class ScenarioReaderTest {
 
     @Test
     void everyCaseOfTheMatrixIsAValidScenario() throws IOException {
-        for (Case each : Case.all()) {
-            if (each.scenario() != null) {
-                assertThat(read(each.scenario()).faults()).hasSize(1);
-            }
+        for (Chain chain : Chain.of(Case.all(), 12)) {
+            assertThat(read(chain.scenario()).faults()).hasSizeGreaterThanOrEqualTo(chain.cases().size());
         }
     }
 
@@ -103,9 +102,9 @@ class ScenarioReaderTest {
             List<FaultPlan> faults =
                     ScenarioReader.read("chaos", null, seed, false).faults();
             assertThat(faults)
-                    .hasSize(5)
+                    .hasSize(3)
                     .isEqualTo(ScenarioReader.read("chaos", null, seed, false).faults());
-            assertThat(faults.subList(0, 3))
+            assertThat(faults)
                     .allMatch(
                             fault -> fault.at().toSeconds() >= 5 && fault.end().toSeconds() < 15);
             draws.add(faults);

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +33,10 @@ final class MatrixCommand implements Callable<Integer> {
     @Option(names = "--parts", paramLabel = "N", description = "How many machines share the cases. Default: 1.")
     private int parts = 1;
 
-    @Option(names = "--chain", paramLabel = "N", description = "Runs up to N cases in one drill, to save time. Default: 1.")
+    @Option(
+            names = "--chain",
+            paramLabel = "N",
+            description = "Runs up to N cases in one drill, to save time. Default: 1.")
     private int chain = 1;
 
     @Option(names = "--table", description = "Runs nothing; prints the table of the results found under O.")
@@ -61,8 +63,8 @@ final class MatrixCommand implements Callable<Integer> {
 
     private List<Case> cases() {
         if (chain < 1) {
- throw new InputException("--chain must be at least 1");
-}
+            throw new InputException("--chain must be at least 1");
+        }
         if (part < 0 || part >= parts) {
             throw new InputException("--part must be from 0 to one less than --parts");
         }

@@ -74,7 +74,8 @@ public record Case(String name, boolean storm, String keys, int lengthS, int rec
         return switch (kind) {
             case FREEZE -> 1;
             case CPU_STARVATION, CLOCK_STEP, SLOW_SYNC, STALLED_SYNC, DROP, RESET, DELAY, HOLD -> 2;
-            case CRASH, ROLLING_RESTART, FULL_DISK, POWER_LOSS, EMPTY_DISK, OLD_DISK -> victims == Victims.LEADERS ? 2 : 5;
+            case CRASH, ROLLING_RESTART, FULL_DISK, POWER_LOSS, EMPTY_DISK, OLD_DISK ->
+                victims == Victims.LEADERS ? 2 : 5;
         };
     }
 }

@@ -18,11 +18,16 @@ public record Chain(List<Case> cases) {
     /** Deals the cases out like cards, so that each chain has several kinds, and no two lost disks in a row. */
     public static List<Chain> of(List<Case> cases, int longest) {
         int chains = Math.ceilDiv(cases.size(), longest);
-        return IntStream.range(0, chains).mapToObj(i -> new Chain(share(cases, i, chains))).toList();
+        return IntStream.range(0, chains)
+                .mapToObj(i -> new Chain(share(cases, i, chains)))
+                .toList();
     }
 
     public static <T> List<T> share(List<T> all, int part, int parts) {
-        return IntStream.range(0, all.size()).filter(i -> i % parts == part).mapToObj(all::get).toList();
+        return IntStream.range(0, all.size())
+                .filter(i -> i % parts == part)
+                .mapToObj(all::get)
+                .toList();
     }
 
     String name() {
@@ -30,7 +35,11 @@ public record Chain(List<Case> cases) {
     }
 
     int startS(int position) {
-        return FIRST_START_S + cases.stream().limit(position).mapToInt(each -> each.lengthS() + pauseS(each)).sum();
+        return FIRST_START_S
+                + cases.stream()
+                        .limit(position)
+                        .mapToInt(each -> each.lengthS() + pauseS(each))
+                        .sum();
     }
 
     /** In a chain, callers give up after 10 s, so that one fault's retries are over before the next. */
@@ -50,7 +59,8 @@ public record Chain(List<Case> cases) {
         for (int i = 0; i < cases.size(); i++) {
             Case each = cases.get(i);
             if (each.storm() == storms) {
-                entries.append("%n  {id: %s, %s, at: %ds, for: %ds},".formatted(each.name(), each.keys(), startS(i), each.lengthS()));
+                entries.append("%n  {id: %s, %s, at: %ds, for: %ds},"
+                        .formatted(each.name(), each.keys(), startS(i), each.lengthS()));
             }
         }
         return entries.toString();

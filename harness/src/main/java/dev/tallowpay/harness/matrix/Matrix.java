@@ -1,27 +1,25 @@
 package dev.tallowpay.harness.matrix;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.harness.check.Report;
-import dev.tallowpay.harness.check.Status;
 import dev.tallowpay.harness.drill.Drill;
 import dev.tallowpay.harness.drill.DrillOptions;
+import dev.tallowpay.harness.drill.Summary;
 import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.history.Part;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.util.stream.IntStream;
-import dev.tallowpay.harness.drill.Summary;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs chains of the fault matrix one after the other, each in a folder of its own. */
@@ -43,7 +41,16 @@ public final class Matrix {
             notes.accept("drill %d of %d: %s".formatted(i + 1, chains.size(), chain.name()));
             Path folder = Files.createDirectories(common.out().resolve(chain.name()));
             Path scenario = Files.writeString(folder.resolve(chain.name() + ".yaml"), chain.scenario());
-            List<Row> rows = run(chain, new DrillOptions(scenario.toString(), folder, common.topology(), common.policy(), common.seed(), capacityPerS, null));
+            List<Row> rows = run(
+                    chain,
+                    new DrillOptions(
+                            scenario.toString(),
+                            folder,
+                            common.topology(),
+                            common.policy(),
+                            common.seed(),
+                            capacityPerS,
+                            null));
             Json.write(folder.resolve(ROWS), rows);
             rows.forEach(row -> notes.accept(row.line()));
         }
@@ -54,9 +61,9 @@ public final class Matrix {
         Map<String, List<Row>> found = new HashMap<>();
         try (Stream<Path> files = Files.find(folder, 4, (file, _) -> file.endsWith(ROWS))) {
             for (Path file : files.sorted().toList()) {
-for (Row row : Json.read(file, Row[].class)) {
-found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
-}
+                for (Row row : Json.read(file, Row[].class)) {
+                    found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
+                }
             }
         }
         return Case.all().stream()
@@ -65,7 +72,8 @@ found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
     }
 
     private static List<Row> run(Chain chain, DrillOptions options) throws IOException, InterruptedException {
-        try (PrintStream log = new PrintStream(options.out().resolve("drill.log").toFile(), UTF_8)) {
+        try (PrintStream log =
+                new PrintStream(options.out().resolve("drill.log").toFile(), UTF_8)) {
             Report report = Drill.run(options, log::println);
             log.println(Summary.of(report));
             if (report.verdict() == Report.Verdict.PASS) {
@@ -73,9 +81,13 @@ found.computeIfAbsent(row.name(), _ -> new ArrayList<>()).add(row);
                 Folders.delete(part.history());
                 Folders.delete(part.nodes());
             }
-            return IntStream.range(0, chain.cases().size()).mapToObj(i -> Row.of(chain, i, report)).toList();
+            return IntStream.range(0, chain.cases().size())
+                    .mapToObj(i -> Row.of(chain, i, report))
+                    .toList();
         } catch (IOException | ClusterException e) {
-            return chain.cases().stream().map(each -> Row.aborted(each.name(), e.toString())).toList();
+            return chain.cases().stream()
+                    .map(each -> Row.aborted(each.name(), e.toString()))
+                    .toList();
         }
     }
 }

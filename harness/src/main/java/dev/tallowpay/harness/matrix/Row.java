@@ -29,7 +29,9 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
     /** Amplification and recovery are judged for each case. Any other check that fails counts against the whole chain. */
     static Row of(Chain chain, int position, Report report) {
         Case subject = chain.cases().get(position);
-        List<FaultResult> faults = report.faults().stream().filter(fault -> subject.owns(fault.id())).toList();
+        List<FaultResult> faults = report.faults().stream()
+                .filter(fault -> subject.owns(fault.id()))
+                .toList();
         double recoveryS = faults.stream()
                 .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY))
                 .max()
@@ -39,14 +41,18 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
         for (Finding finding : report.findings()) {
             boolean fails = switch (finding.name()) {
                 case "amplification" -> finding.status() == Status.NOT_RUN || amplification > MOST_AMPLIFICATION;
-                case "recovery" -> Double.isInfinite(recoveryS) || finding.evidence().stream().anyMatch(line -> !concernsAnother(line, chain, subject));
+                case "recovery" ->
+                    Double.isInfinite(recoveryS)
+                            || finding.evidence().stream().anyMatch(line -> !concernsAnother(line, chain, subject));
                 default -> finding.status() != Status.HELD;
             };
             if (fails) {
                 broken.add(finding.name());
             }
         }
-        List<String> voidCauses = report.voidCauses().stream().filter(cause -> !concernsAnother(cause, chain, subject)).toList();
+        List<String> voidCauses = report.voidCauses().stream()
+                .filter(cause -> !concernsAnother(cause, chain, subject))
+                .toList();
         List<String> remarks = new ArrayList<>(broken);
         remarks.addAll(voidCauses);
         if (recoveryS > subject.recoveryGoalS()) {
@@ -60,7 +66,11 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
                         "%,.0f".formatted(report.offeredPerS()),
                         Double.isFinite(recoveryS) ? "%.1f".formatted(recoveryS) : "not seen",
                         "%.3f".formatted(amplification),
-                        "%.0f".formatted(faults.stream().mapToDouble(FaultResult::refusalP99Ms).max().orElse(0))),
+                        "%.0f"
+                                .formatted(faults.stream()
+                                        .mapToDouble(FaultResult::refusalP99Ms)
+                                        .max()
+                                        .orElse(0))),
                 remarks);
     }
 
@@ -71,8 +81,12 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
 
     /** A line of a Markdown table. */
     public String line() {
-        return "| %s | %s | %s | %s |".formatted(
-                name, String.join(" | ", cells), verdict.name().toLowerCase(Locale.ROOT), String.join("; ", remarks).replaceAll("[|\\s]+", " "));
+        return "| %s | %s | %s | %s |"
+                .formatted(
+                        name,
+                        String.join(" | ", cells),
+                        verdict.name().toLowerCase(Locale.ROOT),
+                        String.join("; ", remarks).replaceAll("[|\\s]+", " "));
     }
 
     /** The checker starts a line about a fault with its id, and the timeline quotes it. */
@@ -83,8 +97,12 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
 
     /** Over the windows from the one that the fault begins in until the next case's. */
     private static double worstAmplification(Chain chain, int position, Report report) {
-        long from = position == 0 ? 0 : Math.round((chain.startS(position) - 1) / report.series().stepS());
-        long to = position == chain.cases().size() - 1 ? Long.MAX_VALUE : Math.round((chain.startS(position + 1) - 1) / report.series().stepS());
+        long from = position == 0
+                ? 0
+                : Math.round((chain.startS(position) - 1) / report.series().stepS());
+        long to = position == chain.cases().size() - 1
+                ? Long.MAX_VALUE
+                : Math.round((chain.startS(position + 1) - 1) / report.series().stepS());
         return report.series().amplification().values().stream()
                 .flatMapToDouble(ratios -> Arrays.stream(ratios).limit(to).skip(from))
                 .max()

@@ -104,7 +104,8 @@ final class FaultReader {
                 .map(count -> count.asInt(1, Tier.values().length))
                 .orElse(3);
         String id = unique(map, map.optional("id").map(YamlValue::asString).orElse("storm" + (position + 1)));
-        long seed = map.optional("seed").map(own -> own.asLong(0, Long.MAX_VALUE)).orElse(runSeed + position * SEED_STRIDE);
+        long seed =
+                map.optional("seed").map(own -> own.asLong(0, Long.MAX_VALUE)).orElse(runSeed + position * SEED_STRIDE);
         return new Chaos(start(map.required("at")), length, faults, kinds).draw(id, new SplittableRandom(seed));
     }
 

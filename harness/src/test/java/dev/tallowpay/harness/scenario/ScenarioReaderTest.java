@@ -48,7 +48,8 @@ class ScenarioReaderTest {
     @Test
     void everyCaseOfTheMatrixIsAValidScenario() throws IOException {
         for (Chain chain : Chain.of(Case.all(), 12)) {
-            assertThat(read(chain.scenario()).faults()).hasSizeGreaterThanOrEqualTo(chain.cases().size());
+            assertThat(read(chain.scenario()).faults())
+                    .hasSizeGreaterThanOrEqualTo(chain.cases().size());
         }
     }
 

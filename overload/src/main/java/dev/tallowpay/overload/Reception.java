@@ -48,7 +48,7 @@ public final class Reception {
         if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
             return Visit.WALK_IN;
         }
-        return attempt.number() == 0 && surgeHold.isSurge() ? Visit.WALK_IN : Visit.FIRST;
+        return surgeHold.isSurge() ? Visit.WALK_IN : Visit.FIRST;
     }
 
     /** A first attempt funds its path's budget, and a retry spends it. */
@@ -71,11 +71,14 @@ public final class Reception {
 
     /** For an attempt that ends without an answer. */
     public Hint seeOff(Arrival attempt, Visit visit, RetryPath path) {
-        // One slot for each intention at a time, over the whole edge: a caller who comes back early cannot fill the
-        // book.
+        // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
         boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
         if (attempt.keyed() || attempt.number() == 0) {
             unanswered.add(attempt.intention());
+        }
+        if (visit == Visit.WALK_IN && !holdsSlot && attempt.number() == 1) {
+            // Part of a surge: it was held up on the way, beside others whose callers have timed out.
+            return afterOwnSilence(attempt);
         }
         OptionalLong wait = holdsSlot ? OptionalLong.empty() : path.book(patienceLeft(attempt));
         return hint(attempt, wait, path.backlogNanos());

@@ -3,7 +3,7 @@ package dev.tallowpay.overload;
 import java.time.Duration;
 
 /**
- * Catches the retries of requests that this server never saw. When steady traffic stops and then
+ * Catches retries and late copies of requests that this server never saw. When steady traffic stops and then
  * returns, as after a partition, whatever exceeds the old rate is taken for retries, for about as
  * long as the gap lasted. Without a gap it holds nothing back, so honest growth passes. Not thread-safe.
  */

@@ -49,3 +49,11 @@ because it was the first thing to send a bodyless request on an open HTTP/2 conn
 **Native libraries** are unpacked once, by the build. Left to themselves, RocksDB and Netty copy theirs to the temporary
 folder in every process, where no page is shared and `kill -9` leaves RocksDB's 17 MB behind. `ReleaseTest` reads a running
 node's memory map to check that it uses the shared files.
+
+**Heaps under load.** With the default 512 MiB heap, an eighth of it young, `tiny` at 20,000 checkouts/s ran for 30 s with no
+full collection, and the young ones that I looked at paused for 1 to 2 ms. Stateless nodes kept 5 to 11 MiB,
+and a store about 160 MiB. A node at 60,000 requests/s was not measured.
+
+**TLS** uses the JDK's own engine, which adds no native library. In the same drill, turning it on for the gateway and every
+link raised the CPU of a checkout from 135 to 160 microseconds. That is one run of each, on cores shared with other work, and
+with long-lived connections, so it leaves out handshakes. BoringSSL was not tried.

@@ -22,7 +22,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 TARGET = HERE / "target"
 JDK = Path(os.environ["JAVA_HOME"]) / "bin"
-FLAGS = ["-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx1g", "-Xms64m", "-Xmn32m", "-XX:CompileThresholdScaling=0.1",
+FLAGS = ["-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx1g", "-Xms64m", "-Xmn32m",
          "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
 PORTS = ["7101", "7102", "7103"]
 MEASURE_S = 5
@@ -74,13 +74,8 @@ class Group:
         return max((self.lines["mark"].get(timeout=20) for _ in self.processes), key=lambda answer: answer[1])
 
     def cpu_s(self):
-        """Without the compiler's threads: at 200 entries a second they stay busy for minutes."""
-        ticks = 0
-        for process in self.processes:
-            for task in Path(f"/proc/{process.pid}/task").iterdir():
-                name, _, rest = (task / "stat").read_text().rpartition(")")
-                ticks += 0 if "CompilerThre" in name else sum(map(int, rest.split()[11:13]))
-        return ticks / os.sysconf("SC_CLK_TCK")
+        stats = (Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split() for process in self.processes)
+        return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
     def largest(self, field):
         return max(int(line.split()[1]) for process in self.processes

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * #flush}, and then looks at what changed. Work is batched by flushing seldom.
  */
 public final class Raft {
-    /** How often the host calls {@link #tick}, and so the time between heartbeats. */
+    /** How often the host calls {@link #tick}, give or take a half, and so the time between heartbeats. */
     public static final Duration TICK = Duration.ofMillis(50);
 
     /** What a replica is doing. */

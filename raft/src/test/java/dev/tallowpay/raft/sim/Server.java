@@ -53,7 +53,7 @@ final class Server implements Host {
     }
 
     private void tickLater() {
-        later((long) (Raft.TICK.toNanos() / clockRate) + world.between(0.01, 1), () -> {
+        later((long) (Raft.TICK.toNanos() * world.random().nextDouble(0.5, 1.5) / clockRate), () -> {
             raft.tick();
             tickLater();
         });

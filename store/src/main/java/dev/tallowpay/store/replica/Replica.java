@@ -54,7 +54,7 @@ public final class Replica implements Role {
     private final Intake intake;
     private final Delivery delivery;
     private final Snapshots snapshots;
-    private final Starvation starvation;
+    private final Ticker ticker;
     private final ReplicaMetrics metrics;
 
     private Raft.State role = Raft.State.REJOINING;
@@ -91,7 +91,7 @@ public final class Replica implements Role {
                 this::post,
                 (to, message) -> peers.send(to, message.setTerm(raft.term()).build()),
                 this::restored);
-        starvation = new Starvation(loop.nanos());
+        ticker = new Ticker(loop);
     }
 
     /** Call on the loop. The replica takes over the state machine. */
@@ -111,7 +111,7 @@ public final class Replica implements Role {
             raft.receive(from, message);
             snapshots.receive(from, message);
         }));
-        loop.every(Raft.TICK, () -> handle(this::tick));
+        ticker.start(() -> handle(this::tick));
     }
 
     /** Brings an event from another thread to the loop. */
@@ -158,7 +158,7 @@ public final class Replica implements Role {
 
     private void tick() {
         ticked = true;
-        starvation.tick(loop.nanos());
+
         raft.tick();
         if (++ticks % 2 == 0) {
             applier.upkeep();
@@ -277,7 +277,7 @@ public final class Replica implements Role {
             if (!applier.progress().hasRoom()) {
                 return WITHOUT_ROOM_NANOS;
             }
-            return Math.max(starvation.nanos(), role == Raft.State.LEADER ? 0 : delivery.lagNanos());
+            return Math.max(ticker.starvationNanos(), role == Raft.State.LEADER ? 0 : delivery.lagNanos());
         }
     }
 }

@@ -62,10 +62,10 @@ class ArchitectureTest {
     void theOverloadLibraryNeedsOnlyTheJdk() {
         classes()
                 .that()
-                .resideInAPackage("dev.tallowpay.overload")
+                .resideInAPackage("dev.tallowpay.overload..")
                 .should()
                 .onlyDependOnClassesThat()
-                .resideInAnyPackage("dev.tallowpay.overload", "java..", "javax.crypto..", "org.jspecify..")
+                .resideInAnyPackage("dev.tallowpay.overload..", "java..", "javax.crypto..", "org.jspecify..")
                 .check(PRODUCT);
     }
 

@@ -1,0 +1,58 @@
+package dev.tallowpay.adapters.grpc;
+
+import dev.tallowpay.overload.Clock;
+import java.util.concurrent.ConcurrentHashMap;
+import io.grpc.Context;
+import dev.tallowpay.overload.service.Door;
+import java.util.Map;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
+
+/** Puts a {@link Door} before each unary method. */
+final class DoorInterceptor implements ServerInterceptor {
+    private final Position position;
+
+    /** Calls to unknown methods never reach an interceptor, which bounds this. */
+    private final Map<String, Door> doors = new ConcurrentHashMap<>();
+
+    DoorInterceptor(Position position) {
+        this.position = position;
+    }
+
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        MethodDescriptor<Q, A> method = call.getMethodDescriptor();
+        if (method.getType() != MethodDescriptor.MethodType.UNARY) {
+            return next.startCall(call, headers);
+        }
+        QueueTimer timer = QueueTimer.CURRENT.get();
+        Request request;
+        try {
+            request = read(headers, timer.arrivedAt());
+        } catch (IllegalArgumentException malformed) {
+            call.close(Status.INVALID_ARGUMENT.withDescription(malformed.getMessage()), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        Door door = doors.computeIfAbsent(method.getFullMethodName(), name -> new Door(position, Clock.SYSTEM));
+        var guarded = new GuardedServerCall<>(call, door, request, timer);
+        return guarded.listen(next.startCall(guarded, headers));
+    }
+
+    private static Request read(Metadata headers, long arrivedAt) {
+        io.grpc.Deadline deadline = Context.current().getDeadline();
+        long budgetNanos = deadline == null
+                ? Request.UNBOUNDED
+                : deadline.timeRemaining(TimeUnit.NANOSECONDS) + (System.nanoTime() - arrivedAt);
+        // gRPC counts its own retries, so a call that it does not mark proves nothing: the caller may be looping.
+        int number = Wire.get(headers, Wire.PREVIOUS_ATTEMPTS) == null ? 0 : 2;
+        return Request.of(name -> Wire.get(headers, name), arrivedAt).within(budgetNanos, number);
+    }
+}

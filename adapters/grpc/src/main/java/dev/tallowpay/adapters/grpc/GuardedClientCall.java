@@ -1,0 +1,105 @@
+package dev.tallowpay.adapters.grpc;
+
+import io.grpc.ClientCall;
+import dev.tallowpay.overload.service.Errand;
+import io.grpc.ForwardingClientCall;
+import io.grpc.ForwardingClientCallListener;
+import io.grpc.Metadata;
+import org.jspecify.annotations.Nullable;
+import dev.tallowpay.overload.service.Route;
+import io.grpc.Status;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+
+/** One unary call on a {@link Route}. */
+final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
+    private final Route route;
+    private final @Nullable Errand errand;
+    private volatile ClientCall<Q, A> call;
+
+    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand) {
+        this.call = call;
+        this.route = route;
+        this.errand = errand;
+    }
+
+    @Override
+    protected ClientCall<Q, A> delegate() {
+        return call;
+    }
+
+    @Override
+    public void start(Listener<A> listener, Metadata headers) {
+        Route.Trip trip;
+        try {
+            trip = route.leave(errand);
+        } catch (UnansweredException refusal) {
+            call = new Unsent<>();
+            Status status = Wire.status(refusal.trouble());
+            listener.onClose(status.withDescription(refusal.getMessage()).withCause(refusal), new Metadata());
+            return;
+        }
+        trip.mark((name, value) -> Wire.set(headers, name, value));
+        try {
+            call.start(new Watcher(listener, trip), headers);
+        } catch (RuntimeException neverStarted) {
+            trip.failed();
+            throw neverStarted;
+        }
+    }
+
+    private final class Watcher extends ForwardingClientCallListener.SimpleForwardingClientCallListener<A> {
+        private final Route.Trip trip;
+
+        Watcher(Listener<A> listener, Route.Trip trip) {
+            super(listener);
+            this.trip = trip;
+        }
+
+        @Override
+        public void onMessage(A message) {
+            onErrand(() -> super.onMessage(message));
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            Trouble trouble = Wire.trouble(status);
+            if (status.getCode() == Status.Code.CANCELLED) {
+                trip.failed();
+            } else {
+                trip.replied(trouble, name -> Wire.get(trailers, name));
+            }
+            Status told = trouble == null
+                    ? status
+                    : status.withCause(new UnansweredException(trouble, status.getCode().name(), status.getCause()));
+            onErrand(() -> super.onClose(told, trailers));
+        }
+
+        /** A callback that makes the next call is still on the errand. */
+        private void onErrand(Runnable callback) {
+            if (errand == null) {
+                callback.run();
+            } else {
+                errand.run(callback);
+            }
+        }
+    }
+
+    /** Stubs go on using a call that was closed as it started. */
+    private static final class Unsent<Q, A> extends ClientCall<Q, A> {
+        @Override
+        public void start(Listener<A> listener, Metadata headers) {}
+
+        @Override
+        public void request(int messages) {}
+
+        @Override
+        public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+
+        @Override
+        public void halfClose() {}
+
+        @Override
+        public void sendMessage(Q message) {}
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tallowpay.adapters.grpc;
+
+import io.grpc.Context;
+import dev.tallowpay.overload.service.Door;
+import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Fields;
+import io.grpc.ForwardingServerCall;
+import io.grpc.ForwardingServerCallListener;
+import dev.tallowpay.overload.Hint;
+import io.grpc.Metadata;
+import org.jspecify.annotations.Nullable;
+import dev.tallowpay.overload.service.Request;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import dev.tallowpay.overload.service.Stay;
+import java.util.concurrent.TimeUnit;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+
+/** One unary call at a {@link Door}. It is judged when its message is complete, the moment before its handler. */
+final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardingServerCall<Q, A> {
+    /** A negative pushback forbids a retry. */
+    private static final String DO_NOT_RETRY = "-1";
+
+    private final Door door;
+    private final Request request;
+    private final QueueTimer timer;
+    private final long startedAt = System.nanoTime();
+    private volatile Stay.@Nullable Admitted stay;
+    private volatile boolean closed;
+
+    GuardedServerCall(ServerCall<Q, A> call, Door door, Request request, QueueTimer timer) {
+        super(call);
+        this.door = door;
+        this.request = request;
+        this.timer = timer;
+    }
+
+    Listener<Q> listen(Listener<Q> handler) {
+        return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(handler) {
+            @Override
+            public void onHalfClose() {
+                if (!closed && !isCancelled()) {
+                    enter(handler);
+                }
+            }
+
+            @Override
+            public void onCancel() {
+                abandon();
+                super.onCancel();
+            }
+
+            @Override
+            public void onComplete() {
+                abandon(); // Counts only if something closed the call behind our back.
+                super.onComplete();
+            }
+        };
+    }
+
+    @Override
+    public void close(Status status, Metadata trailers) {
+        closed = true;
+        Stay.Admitted admitted = stay;
+        Trouble trouble = troubleOf(status);
+        if (admitted == null || isCancelled()) {
+            abandon();
+            super.close(status, trailers);
+        } else if (trouble == null) {
+            admitted.answered();
+            Wire.set(trailers, Fields.QUEUED_US, admitted.queuedMicros());
+            Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
+            super.close(status, trailers);
+        } else {
+            refuse(Wire.status(trouble).withDescription(status.getDescription()), admitted.unanswered(), trailers);
+        }
+    }
+
+    private void enter(Listener<Q> handler) {
+        Stay decision = door.enter(request, timer.queuedNanos(startedAt));
+        if (decision instanceof Stay.Refused refused) {
+            Status status = Wire.status(refused.trouble()).withDescription("refused before the handler started");
+            refuse(status, refused.hint(), new Metadata());
+        } else if (decision instanceof Stay.Admitted admitted) {
+            stay = admitted;
+            Errand errand = admitted.errand();
+            try {
+                Context.current().withValue(GrpcGuard.ERRAND, errand).run(() -> errand.run(handler::onHalfClose));
+            } catch (RuntimeException thrown) {
+                // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
+                Trouble trouble = UnansweredException.troubleBehind(thrown);
+                if (trouble == null || closed) {
+                    admitted.answered();
+                    throw thrown;
+                }
+                close(Wire.status(trouble).withDescription("a dependency gave no answer"), new Metadata());
+            }
+        }
+    }
+
+    /** {@code onError} makes UNKNOWN of any exception that is not gRPC's, such as that of a guarded HTTP call. */
+    private static @Nullable Trouble troubleOf(Status status) {
+        return status.getCode() == Status.Code.UNKNOWN && status.getCause() != null
+                ? UnansweredException.troubleBehind(status.getCause())
+                : Wire.trouble(status);
+    }
+
+    private void refuse(Status status, Hint hint, Metadata trailers) {
+        String wait = Long.toString(TimeUnit.NANOSECONDS.toMillis(hint.retryAfterNanos()));
+        Wire.set(trailers, Wire.PUSHBACK_MS, hint.ticket() == null ? DO_NOT_RETRY : wait);
+        Wire.set(trailers, Fields.RETRY_TICKET, hint.ticket());
+        Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
+        super.close(status, trailers);
+    }
+
+    private void abandon() {
+        Stay.Admitted admitted = stay;
+        if (admitted != null) {
+            admitted.abandoned();
+        }
+    }
+}

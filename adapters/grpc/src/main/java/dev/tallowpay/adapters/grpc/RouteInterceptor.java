@@ -1,0 +1,46 @@
+package dev.tallowpay.adapters.grpc;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import dev.tallowpay.overload.Clock;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import dev.tallowpay.overload.service.Errand;
+import java.util.Map;
+import io.grpc.MethodDescriptor;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.tallowpay.overload.service.Route;
+import java.util.concurrent.TimeUnit;
+
+/** Puts each unary method of one channel on a {@link Route}. */
+final class RouteInterceptor implements ClientInterceptor {
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+
+    @Override
+    public <Q, A> ClientCall<Q, A> interceptCall(MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
+        if (method.getType() != MethodDescriptor.MethodType.UNARY) {
+            return next.newCall(method, options);
+        }
+        Route route = routes.computeIfAbsent(method.getFullMethodName(), name -> new Route(name, Clock.SYSTEM));
+        Errand errand = currentErrand();
+        return new GuardedClientCall<>(next.newCall(method, bounded(options, errand)), route, errand);
+    }
+
+    /** Work that has left its gRPC context, as {@code Context.fork} does, keeps the marks and the deadline. */
+    private static @Nullable Errand currentErrand() {
+        Errand inContext = GrpcGuard.ERRAND.get();
+        return inContext != null ? inContext : Errand.current();
+    }
+
+    private static CallOptions bounded(CallOptions options, @Nullable Errand errand) {
+        Optional<Duration> left = errand == null ? Optional.empty() : errand.timeLeft();
+        if (left.isEmpty()) {
+            return options;
+        }
+        var deadline = io.grpc.Deadline.after(left.get().toNanos(), TimeUnit.NANOSECONDS);
+        return options.withDeadline(options.getDeadline() == null ? deadline : deadline.minimum(options.getDeadline()));
+    }
+}

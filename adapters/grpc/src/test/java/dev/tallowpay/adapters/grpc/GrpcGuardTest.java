@@ -1,0 +1,209 @@
+package dev.tallowpay.adapters.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.stub.ClientCalls;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.tallowpay.overload.service.Errand;
+import java.util.concurrent.Executor;
+import dev.tallowpay.overload.service.Fields;
+import java.util.function.Function;
+import java.io.IOException;
+import io.grpc.inprocess.InProcessChannelBuilder;
+import io.grpc.inprocess.InProcessServerBuilder;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.grpc.ManagedChannel;
+import java.util.Map;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.MethodDescriptor;
+import java.util.Objects;
+import dev.tallowpay.overload.service.Position;
+import io.grpc.Server;
+import io.grpc.stub.ServerCalls;
+import io.grpc.ServerServiceDefinition;
+import java.nio.charset.StandardCharsets;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import java.io.UncheckedIOException;
+import java.io.ByteArrayInputStream;
+
+@Timeout(60)
+class GrpcGuardTest {
+    private static final MethodDescriptor<String, String> ASK = MethodDescriptor.newBuilder(new Text(), new Text())
+            .setType(MethodDescriptor.MethodType.UNARY).setFullMethodName("test/Ask").build();
+
+    private static final Map<String, ?> RETRYING = Map.of("methodConfig", List.of(Map.of(
+            "name", List.of(Map.of()),
+            "retryPolicy", Map.of("maxAttempts", 3.0, "initialBackoff", "0.001s", "maxBackoff", "0.001s",
+                    "backoffMultiplier", 1.0, "retryableStatusCodes", List.of("UNAVAILABLE")))));
+
+    private final List<Runnable> cleanUp = new ArrayList<>();
+    private final AtomicInteger handled = new AtomicInteger();
+
+    @AfterEach
+    void stop() {
+        cleanUp.forEach(Runnable::run);
+    }
+
+    @Test
+    void aGuardedChannelNeverRetries() throws IOException {
+        String failing = serve(Function.identity(), this::fail);
+
+        assertThatThrownBy(() -> ask(open(retrying(failing)))).hasMessageStartingWith("UNAVAILABLE");
+        assertThat(handled.getAndSet(0)).isEqualTo(3);
+        assertThatThrownBy(() -> ask(open(GrpcGuard.channel(retrying(failing))))).hasMessageStartingWith("UNAVAILABLE");
+        assertThat(handled).hasValue(1);
+    }
+
+    @Test
+    void anInnerServiceForbidsAStockClientToRetry() throws IOException {
+        String inner = serve(Position.INNER, this::fail);
+
+        assertThatThrownBy(() -> ask(open(retrying(inner)))).hasMessageStartingWith("UNAVAILABLE");
+        assertThat(handled).hasValue(1);
+    }
+
+    @Test
+    void aStockClientsRetryIsBookedAtTheEdgeAndMarkedAtTheEndOfTheChain() throws IOException {
+        String last = serve(Position.INNER, (question, reply) -> {
+            Errand errand = Objects.requireNonNull(Errand.current());
+            if (handled.get() == 0) {
+                fail(question, reply);
+            } else {
+                answer(reply, "retry " + errand.retry() + ", deadline " + errand.timeLeft().isPresent());
+            }
+        });
+        String edge = serve(Position.EDGE, relayTo(serve(Position.INNER, relayTo(last))));
+
+        assertThat(ask(open(retrying(edge)))).isEqualTo("retry true, deadline true");
+    }
+
+    @Test
+    void queueingAndTheLeastShareTravelUpTheChain() throws IOException {
+        Executor busy = CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS);
+        String last = serve(
+                builder -> GrpcGuard.server(builder.executor(busy), Position.INNER.withRetryShare(0.05)),
+                (question, reply) -> answer(reply, "yes"));
+        var trailers = new AtomicReference<Metadata>();
+        Channel edge = open(InProcessChannelBuilder.forName(serve(Position.EDGE, relayTo(last)))
+                .intercept(MetadataUtils.newCaptureMetadataInterceptor(new AtomicReference<>(), trailers)));
+
+        ask(edge);
+
+        Metadata reported = Objects.requireNonNull(trailers.get());
+        assertThat(Wire.get(reported, Fields.RETRY_SHARE)).isEqualTo("0.05");
+        assertThat(Long.parseLong(Wire.get(reported, Fields.QUEUED_US))).isGreaterThanOrEqualTo(30_000);
+    }
+
+    @Test
+    void noHandlerStartsAfterItsDeadlinePassedInTheQueue() throws IOException {
+        var queue = new ConcurrentLinkedQueue<Runnable>();
+        String server = serve(builder -> GrpcGuard.server(builder.executor(queue::add), Position.INNER), this::fail);
+        Channel channel = open(InProcessChannelBuilder.forName(server));
+
+        assertThatThrownBy(() -> ClientCalls.blockingUnaryCall(
+                        channel, ASK, CallOptions.DEFAULT.withDeadlineAfter(1, TimeUnit.SECONDS), "?"))
+                .hasMessageStartingWith("DEADLINE_EXCEEDED");
+        assertThat(queue).isNotEmpty();
+        for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
+            task.run();
+        }
+        assertThat(handled).hasValue(0);
+    }
+
+    @Test
+    void aStalledPeerIsSparedNearlyAllCalls() throws Exception {
+        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(Function.identity(), (question, reply) -> {}))));
+        for (int i = 0; i < 8; i++) {
+            ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
+        }
+        Thread.sleep(200);
+
+        long refused = IntStream.range(0, 200)
+                .filter(i -> ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?").isDone())
+                .count();
+
+        assertThat(refused).isGreaterThan(100);
+    }
+
+    @Test
+    void malformedMetadataIsRefusedByName() throws IOException {
+        var headers = new Metadata();
+        Wire.set(headers, Fields.ATTEMPT, "soon");
+        Channel channel = open(InProcessChannelBuilder.forName(serve(Position.EDGE, this::fail))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers)));
+
+        assertThatThrownBy(() -> ask(channel)).hasMessageStartingWith("INVALID_ARGUMENT: Attempt must be");
+    }
+
+    private void fail(String unusedQuestion, StreamObserver<String> reply) {
+        handled.incrementAndGet();
+        reply.onError(Status.UNAVAILABLE.asRuntimeException());
+    }
+
+    private static void answer(StreamObserver<String> reply, String answer) {
+        reply.onNext(answer);
+        reply.onCompleted();
+    }
+
+    private ServerCalls.UnaryMethod<String, String> relayTo(String server) {
+        Channel next = open(GrpcGuard.channel(InProcessChannelBuilder.forName(server)));
+        return (question, reply) -> answer(reply, ClientCalls.blockingUnaryCall(next, ASK, CallOptions.DEFAULT, question));
+    }
+
+    private static String ask(Channel channel) {
+        return ClientCalls.blockingUnaryCall(channel, ASK, CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS), "?");
+    }
+
+    private static InProcessChannelBuilder retrying(String server) {
+        return InProcessChannelBuilder.forName(server).defaultServiceConfig(RETRYING).enableRetry();
+    }
+
+    private Channel open(InProcessChannelBuilder builder) {
+        ManagedChannel channel = builder.build();
+        cleanUp.add(channel::shutdownNow);
+        return channel;
+    }
+
+    private String serve(Position position, ServerCalls.UnaryMethod<String, String> handler) throws IOException {
+        return serve(builder -> GrpcGuard.server(builder, position), handler);
+    }
+
+    private String serve(Function<InProcessServerBuilder, InProcessServerBuilder> setUp, ServerCalls.UnaryMethod<String, String> handler) throws IOException {
+        String name = InProcessServerBuilder.generateName();
+        Server server = setUp.apply(InProcessServerBuilder.forName(name))
+                .addService(ServerServiceDefinition.builder("test").addMethod(ASK, ServerCalls.asyncUnaryCall(handler)).build())
+                .build().start();
+        cleanUp.add(server::shutdownNow);
+        return name;
+    }
+
+    private static final class Text implements MethodDescriptor.Marshaller<String> {
+        @Override
+        public InputStream stream(String value) {
+            return new ByteArrayInputStream(value.getBytes(StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public String parse(InputStream stream) {
+            try {
+                return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tallowpay.adapters.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.BeforeAll;
+import dev.tallowpay.overload.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import dev.tallowpay.overload.service.Door;
+import dev.tallowpay.overload.service.Errand;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.util.Map;
+import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.Stay;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+import java.net.http.HttpResponse.BodyHandlers;
+
+@Timeout(60)
+class GuardedHttpClientTest {
+    private final HttpClient http = GuardedHttpClient.wrap(HttpClient.newHttpClient());
+
+    @BeforeAll
+    static void decide() {
+        GuardedHttpClient.turnOffHiddenRetries();
+    }
+
+    @Test
+    void sendsAGetOnce() throws IOException {
+        try (Peer peer = Peer.hangingUp()) {
+            assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding())).isInstanceOf(UnansweredException.class);
+            assertThat(peer.requests).hasValue(1);
+        }
+    }
+
+    @Test
+    void chainedCallsCarryTheErrand() throws Exception {
+        var seen = new CopyOnWriteArrayList<com.sun.net.httpserver.Headers>();
+        try (var peer = new Peer(exchange -> {
+            seen.add(exchange.getRequestHeaders());
+            exchange.sendResponseHeaders(204, -1);
+            exchange.close();
+        })) {
+            var second = new CompletableFuture<CompletableFuture<HttpResponse<Void>>>();
+            errand(Map.of("Attempt", "3", "Deadline-Ms", "30000")).run(() -> http.sendAsync(peer.get(), BodyHandlers.discarding())
+                    .thenRun(() -> second.complete(http.sendAsync(peer.get(), BodyHandlers.discarding()))));
+            second.get().get();
+        }
+
+        assertThat(seen).hasSize(2).allSatisfy(headers -> {
+            assertThat(headers.getFirst("Attempt")).isEqualTo("2");
+            assertThat(Long.parseLong(headers.getFirst("Deadline-Ms"))).isBetween(1L, 29_999L);
+        });
+    }
+
+    @Test
+    void theErrandsDeadlineEndsACallAndForbidsTheNext() throws IOException {
+        try (var silent = new Peer(exchange -> {})) {
+            Errand errand = errand(Map.of("Deadline-Ms", "1000"));
+            errand.run(() -> {
+                assertThatThrownBy(() -> http.send(silent.get(), BodyHandlers.discarding()))
+                        .isInstanceOfSatisfying(UnansweredException.class, e -> assertThat(e.trouble()).isEqualTo(Trouble.EXPIRED));
+                while (!errand.timeLeft().orElseThrow().isZero()) {
+                    Thread.onSpinWait();
+                }
+                assertThatThrownBy(() -> http.send(silent.get(), BodyHandlers.discarding())).hasMessageContaining("was not called");
+            });
+        }
+    }
+
+    @Test
+    void aGuardedPeersRefusalIsThrownOnlyOnAnErrand() throws Exception {
+        try (var peer = new Peer(exchange -> {
+            exchange.getResponseHeaders().set("Retry-Share", "0.1");
+            exchange.sendResponseHeaders(429, -1);
+            exchange.close();
+        })) {
+            assertThat(http.send(peer.get(), BodyHandlers.discarding()).statusCode()).isEqualTo(429);
+            errand(Map.of()).run(() -> assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding()))
+                    .isInstanceOf(UnansweredException.class).hasMessageEndingWith("replied 429"));
+        }
+    }
+
+    private static Errand errand(Map<String, String> fields) {
+        var door = new Door(Position.INNER, Clock.SYSTEM);
+        return ((Stay.Admitted) door.enter(Request.of(fields::get, System.nanoTime()), 0)).errand();
+    }
+}

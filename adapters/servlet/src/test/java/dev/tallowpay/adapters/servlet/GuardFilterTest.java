@@ -1,0 +1,141 @@
+package dev.tallowpay.adapters.servlet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import jakarta.servlet.AsyncContext;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import jakarta.servlet.DispatcherType;
+import java.util.EnumSet;
+import dev.tallowpay.overload.service.Errand;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Objects;
+import java.nio.file.Path;
+import dev.tallowpay.overload.service.Position;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import dev.tallowpay.overload.service.Trouble;
+import java.net.URI;
+import dev.tallowpay.overload.service.UnansweredException;
+import java.io.UncheckedIOException;
+import org.apache.catalina.LifecycleException;
+import org.apache.catalina.startup.Tomcat;
+
+@Timeout(60)
+class GuardFilterTest {
+    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Tomcat tomcat = new Tomcat();
+    private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws LifecycleException {
+        tomcat.setSilent(true);
+        tomcat.setBaseDir(folder.toString());
+        tomcat.setPort(0);
+        tomcat.getConnector().setProperty("address", "127.0.0.1");
+        tomcat.addContext("", null).addServletContainerInitializer((classes, context) -> {
+            var filter = context.addFilter("guard", new GuardFilter(Position.EDGE));
+            filter.setAsyncSupported(true);
+            filter.addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST, DispatcherType.ASYNC), false, "/*");
+            var servlet = context.addServlet("application", new Application());
+            servlet.setAsyncSupported(true);
+            servlet.addMapping("/*");
+        }, null);
+        tomcat.start();
+    }
+
+    @AfterEach
+    void stop() throws LifecycleException {
+        suspended.forEach(AsyncContext::complete);
+        tomcat.stop();
+        tomcat.destroy();
+    }
+
+    @Test
+    void aRefusalFromBelowBecomesABooked503() {
+        assertBooked(get("/refused").join(), 503);
+    }
+
+    @Test
+    void alsoAfterAnAsynchronousDispatch() throws InterruptedException {
+        CompletableFuture<HttpResponse<String>> response = get("/suspend");
+        suspended.take().dispatch("/refused");
+
+        assertBooked(response.join(), 503);
+    }
+
+    @Test
+    void aStatusSetFromAnotherThreadGetsItsHint() throws InterruptedException {
+        CompletableFuture<HttpResponse<String>> response = get("/suspend");
+        AsyncContext async = suspended.take();
+        ((HttpServletResponse) async.getResponse()).setStatus(429);
+        async.complete();
+
+        assertBooked(response.join(), 429);
+    }
+
+    @Test
+    void aBugStaysABug() {
+        HttpResponse<String> response = get("/bug").join();
+
+        assertThat(response.statusCode()).isEqualTo(500);
+        assertThat(response.headers().firstValue("Retry-After")).isEmpty();
+    }
+
+    @Test
+    void readsTheCallersHeaders() {
+        assertThat(get("/", "Attempt", "2").join().body()).isEqualTo("retry true");
+        assertThat(get("/").join().body()).isEqualTo("retry false");
+        assertThat(get("/", "Deadline-Ms", "0").join().statusCode()).isEqualTo(504);
+        assertThat(get("/", "Deadline-Ms", "<b>").join().statusCode()).isEqualTo(400);
+    }
+
+    /** A filter that let go of a request on returning would take each of these for an answer, and see no stall. */
+    @Test
+    void suspendedRequestsCountAsInFlight() {
+        var first = new CompletableFuture<HttpResponse<String>>();
+        for (int sent = 0; sent < 500 && !first.isDone(); sent++) {
+            get("/suspend").thenAccept(first::complete);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+
+        assertBooked(first.join(), 503);
+    }
+
+    private static void assertBooked(HttpResponse<String> response, int status) {
+        assertThat(response.statusCode()).isEqualTo(status);
+        assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThanOrEqualTo(1);
+        assertThat(response.headers().firstValue("Retry-Ticket")).isPresent();
+    }
+
+    private CompletableFuture<HttpResponse<String>> get(String path, String... header) {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path));
+        if (header.length > 0) {
+            request.headers(header);
+        }
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private final class Application extends HttpServlet {
+        @Override
+        protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+            switch (request.getRequestURI()) {
+                case "/refused" -> throw new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
+                case "/bug" -> throw new IllegalStateException("a bug, thrown on purpose");
+                case "/suspend" -> suspended.add(request.startAsync());
+                default -> response.getWriter().print("retry " + Objects.requireNonNull(Errand.current()).retry());
+            }
+        }
+    }
+}

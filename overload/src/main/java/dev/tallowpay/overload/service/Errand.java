@@ -1,0 +1,97 @@
+package dev.tallowpay.overload.service;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+
+/**
+ * The call that a handler is working for. Guarded clients find it on the thread, pass its deadline and marks on,
+ * and note in it what the services below report. Thread-safe.
+ */
+public final class Errand {
+    private static final ThreadLocal<@Nullable Errand> CURRENT = new ThreadLocal<>();
+
+    private final Clock clock;
+    private final @Nullable Deadline deadline;
+    private final boolean retry;
+    private final boolean probe;
+    private long queuedBelowNanos;
+    private double retryShare = 1;
+
+    Errand(Clock clock, @Nullable Deadline deadline, boolean retry, boolean probe) {
+        this.clock = clock;
+        this.deadline = deadline;
+        this.retry = retry;
+        this.probe = probe;
+    }
+
+    /** The errand of this thread, or null outside a guarded handler. */
+    public static @Nullable Errand current() {
+        return CURRENT.get();
+    }
+
+    /** Makes a task part of this thread's errand, whichever thread runs it. It fits Spring's {@code TaskDecorator}. */
+    public static Runnable carry(Runnable task) {
+        Errand errand = current();
+        return errand == null ? task : () -> errand.run(task);
+    }
+
+    /** An executor whose tasks are part of the errand of the thread that submits them. */
+    public static Executor carrying(Executor executor) {
+        return task -> executor.execute(carry(task));
+    }
+
+    /** How much longer the caller will wait, if it said: the timeout to give a database, for example. */
+    public Optional<Duration> timeLeft() {
+        return deadline == null
+                ? Optional.empty()
+                : Optional.of(Duration.ofNanos(Math.max(0, deadline.remainingNanos(clock.nanos()))));
+    }
+
+    /** Whether the caller has sent this request before. */
+    public boolean retry() {
+        return retry;
+    }
+
+    /** Runs a task as part of this errand. */
+    public void run(Runnable task) {
+        Binding binding = bind();
+        try (binding) {
+            task.run();
+        }
+    }
+
+    /** Makes this the thread's errand until the result is closed. */
+    public Binding bind() {
+        Errand outer = CURRENT.get();
+        CURRENT.set(this);
+        return () -> CURRENT.set(outer);
+    }
+
+    boolean probe() {
+        return probe;
+    }
+
+    /** Calls below may overlap, so their waits do not add up; the longest is the bottleneck's. */
+    synchronized void report(long queuedNanos, double share) {
+        queuedBelowNanos = Math.max(queuedBelowNanos, queuedNanos);
+        retryShare = Math.min(retryShare, share);
+    }
+
+    synchronized long queuedBelowNanos() {
+        return queuedBelowNanos;
+    }
+
+    synchronized double retryShare() {
+        return retryShare;
+    }
+
+    /** Close it on the thread that made it. */
+    public interface Binding extends AutoCloseable {
+        @Override
+        void close();
+    }
+}

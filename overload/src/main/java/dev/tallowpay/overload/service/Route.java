@@ -1,0 +1,94 @@
+package dev.tallowpay.overload.service;
+
+import dev.tallowpay.overload.Admission;
+import java.util.function.BiConsumer;
+import dev.tallowpay.overload.Claim;
+import dev.tallowpay.overload.Clock;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.tallowpay.overload.Gate;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+
+/** One way out of a service: a {@link Gate}, and the marks that travel each way. It never retries. Thread-safe. */
+public final class Route {
+    private final String name;
+    private final Clock clock;
+    private final PeerLimit limit;
+    private final Gate gate;
+
+    /** The name appears in the messages of refusals. */
+    public Route(String name, Clock clock) {
+        this.name = name;
+        this.clock = clock;
+        this.limit = new PeerLimit(clock);
+        this.gate = new Gate(limit, clock);
+    }
+
+    /**
+     * Asks to make a call, for an errand or, with null, of the service's own accord.
+     *
+     * @throws UnansweredException if it must not be made
+     */
+    public Trip leave(@Nullable Errand errand) throws UnansweredException {
+        if (errand != null && errand.timeLeft().filter(Duration::isZero).isPresent()) {
+            throw new UnansweredException(Trouble.EXPIRED, name + " was not called: the deadline has passed", null);
+        }
+        Admission admission = gate.enter(Claim.ANONYMOUS, errand != null && errand.probe());
+        if (admission instanceof Gate.Permit permit) {
+            return new Trip(errand, permit);
+        }
+        Trouble trouble = Trouble.of(admission);
+        String state = trouble == Trouble.OVERLOADED ? "overloaded" : "stalled";
+        throw new UnansweredException(trouble, name + " was not called: it is " + state, null);
+    }
+
+    /** One call on the route. Report how it ends; only the first report counts. */
+    public final class Trip {
+        private final @Nullable Errand errand;
+        private final Gate.Permit permit;
+
+        private Trip(@Nullable Errand errand, Gate.Permit permit) {
+            this.errand = errand;
+            this.permit = permit;
+        }
+
+        /** Sets the {@link Fields} of the request. The deadline is left to the protocol. */
+        public void mark(BiConsumer<String, String> fields) {
+            if (errand != null) {
+                fields.accept(Fields.ATTEMPT, errand.retry() ? "2" : "1");
+            }
+            if (permit.probe() || (errand != null && errand.probe())) {
+                fields.accept(Fields.PROBE, "1");
+            }
+        }
+
+        /**
+         * The peer replied.
+         *
+         * @param trouble null if the reply is an answer
+         * @param fields those of the reply
+         */
+        public void replied(@Nullable Trouble trouble, Function<String, @Nullable String> fields) {
+            long queuedNanos = TimeUnit.MICROSECONDS.toNanos(Fields.number(fields.apply(Fields.QUEUED_US)));
+            if (errand != null) {
+                errand.report(queuedNanos, Fields.share(fields.apply(Fields.RETRY_SHARE)));
+            }
+            if (trouble == Trouble.OVERLOADED) {
+                permit.shed();
+            } else if (trouble != null) {
+                permit.failed();
+            } else {
+                if (queuedNanos < 0) {
+                    limit.unreported(clock.nanos());
+                }
+                permit.answered(queuedNanos);
+            }
+        }
+
+        /** The call timed out, was cancelled or lost its connection. */
+        public void failed() {
+            permit.failed();
+        }
+    }
+}

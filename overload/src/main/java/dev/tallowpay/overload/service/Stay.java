@@ -1,0 +1,65 @@
+package dev.tallowpay.overload.service;
+
+import dev.tallowpay.overload.Gate;
+import dev.tallowpay.overload.Hint;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import dev.tallowpay.overload.Visit;
+
+/** A {@link Door}'s decision. */
+public sealed interface Stay {
+    /** The handler must not start. */
+    record Refused(Trouble trouble, Hint hint) implements Stay {}
+
+    /** The handler may start. Report how the call ends; only the first report counts. Thread-safe. */
+    final class Admitted implements Stay {
+        private final Desk desk;
+        private final Request request;
+        private final Visit visit;
+        private final Gate.Permit permit;
+        private final Errand errand;
+        private final long queuedHereNanos;
+        private @Nullable Hint hint;
+
+        Admitted(Desk desk, Request request, Visit visit, Gate.Permit permit, Errand errand, long queuedHereNanos) {
+            this.desk = desk;
+            this.request = request;
+            this.visit = visit;
+            this.permit = permit;
+            this.errand = errand;
+            this.queuedHereNanos = queuedHereNanos;
+        }
+
+        public Errand errand() {
+            return errand;
+        }
+
+        /** The value of {@link Fields#QUEUED_US} for the reply. */
+        public String queuedMicros() {
+            return Long.toString(TimeUnit.NANOSECONDS.toMicros(queuedHereNanos + errand.queuedBelowNanos()));
+        }
+
+        /** The handler gave an answer, which may be an error of its own. */
+        public synchronized void answered() {
+            if (hint == null) {
+                permit.answered(0);
+                desk.answered(request, visit, errand.retryShare());
+            }
+        }
+
+        /** The handler ended without an answer. Returns what to tell the caller, the same each time. */
+        public synchronized Hint unanswered() {
+            if (hint == null) {
+                // A handler that ends is not stalled, whatever is behind it: that has a gate of its own.
+                permit.shed();
+                hint = desk.unanswered(request, visit, errand.retryShare());
+            }
+            return hint;
+        }
+
+        /** The caller left, or the time ran out, while the handler was still at work. */
+        public void abandoned() {
+            permit.failed();
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tallowpay.overload.service;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A guarded call got no answer. Let it leave the handler, wrapped or not, and the handler's own caller is
+ * refused in turn. Do not retry: the edge arranges that.
+ */
+public final class UnansweredException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** A chain of causes may be a loop. */
+    private static final int DEEPEST_CAUSE = 16;
+
+    private final Trouble trouble;
+
+    public UnansweredException(Trouble trouble, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.trouble = trouble;
+    }
+
+    public Trouble trouble() {
+        return trouble;
+    }
+
+    /** The trouble behind an exception, however it was wrapped; null if it has another cause. */
+    public static @Nullable Trouble troubleBehind(Throwable thrown) {
+        Throwable cause = thrown;
+        for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++, cause = cause.getCause()) {
+            if (cause instanceof UnansweredException unanswered) {
+                return unanswered.trouble;
+            }
+        }
+        return null;
+    }
+
+    /** Refusals come in thousands, when time is shortest. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tallowpay.overload.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tallowpay.overload.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DoorTest {
+    private static final long MILLI = 1_000_000;
+
+    private long now = 1;
+    private final Clock clock = () -> now;
+
+    @Test
+    void startsNoHandlerAfterTheDeadline() {
+        var door = new Door(Position.INNER, clock);
+        Request request = request(Map.of("Deadline-Ms", "100"));
+        now += 100 * MILLI;
+
+        assertThat(refused(door.enter(request, 0)).trouble()).isEqualTo(Trouble.EXPIRED);
+    }
+
+    @Test
+    void theEdgeKeepsTimeForTheWayBackAndInventsNoDeadline() {
+        var door = new Door(Position.EDGE, clock);
+
+        assertThat(admitted(door, Map.of("Deadline-Ms", "1000")).errand().timeLeft()).contains(Duration.ofMillis(960));
+        assertThat(admitted(door, Map.of()).errand().timeLeft()).isEmpty();
+    }
+
+    @Test
+    void holdsRetriesToTheShareAndBelievesNoStrangersProbe() {
+        var door = new Door(Position.EDGE, clock);
+        int retries = 0;
+        for (int i = 0; i < 6000; i++) {
+            now += MILLI;
+            admitted(door, Map.of()).answered();
+            if (door.enter(request(Map.of("Attempt", "2", "Stall-Probe", "1")), 0) instanceof Stay.Admitted retry) {
+                retry.answered();
+                retries++;
+            }
+        }
+
+        assertThat(retries).isBetween(900, 1199);
+    }
+
+    @Test
+    void knowsAnUnmarkedRetryByItsKeyButNeverConfusesRequestsWithoutOne() {
+        var door = new Door(Position.EDGE, clock);
+        Map<String, String> keyed = Map.of("Idempotency-Key", "k", "Authorization", "a");
+        admitted(door, keyed).unanswered();
+        admitted(door, Map.of()).unanswered();
+
+        assertThat(admitted(door, keyed).errand().retry()).isTrue();
+        assertThat(admitted(door, Map.of("Idempotency-Key", "k", "Authorization", "b")).errand().retry()).isFalse();
+        assertThat(admitted(door, Map.of()).errand().retry()).isFalse();
+    }
+
+    @Test
+    void onlyTheEdgeBooksAndOnlyOnceForACall() {
+        Stay.Admitted atEdge = admitted(new Door(Position.EDGE, clock), Map.of());
+
+        assertThat(atEdge.unanswered().ticket()).isNotNull().isEqualTo(atEdge.unanswered().ticket());
+        assertThat(admitted(new Door(Position.INNER, clock), Map.of()).unanswered().ticket()).isNull();
+    }
+
+    @Test
+    void dropsABacklog() {
+        var door = new Door(Position.INNER, clock);
+
+        long started = IntStream.range(0, 500)
+                .filter(i -> door.enter(request(Map.of()), 400 * MILLI) instanceof Stay.Admitted)
+                .count();
+
+        assertThat(started).isEqualTo(16);
+    }
+
+    @Test
+    void aRouteRefusesInAStallAndReopensOnTheFirstAnswer() throws UnansweredException {
+        var route = new Route("ledger", clock);
+        for (int i = 0; i < 8; i++) {
+            route.leave(null);
+        }
+        now += 200 * MILLI;
+        Route.Trip probe = route.leave(null);
+        var marks = new HashMap<String, String>();
+        probe.mark(marks::put);
+
+        assertThat(marks).containsOnlyKeys("Stall-Probe");
+        assertThatThrownBy(() -> route.leave(null)).hasMessage("ledger was not called: it is stalled");
+        probe.replied(null, name -> null);
+        assertThat(route.leave(null)).isNotNull();
+    }
+
+    @Test
+    void aSilentPeersQueueIsInferredAndAReportingPeerIsBelieved() {
+        assertThat(limitAfterSlowdown(true)).isGreaterThanOrEqualTo(1024);
+        assertThat(limitAfterSlowdown(false)).isLessThan(200);
+    }
+
+    /** A thousand answers a second, whose latency goes from 5 to 200 ms with no queueing reported. */
+    private double limitAfterSlowdown(boolean reports) {
+        var limit = new PeerLimit(clock);
+        for (int i = 0; i < 2000; i++) {
+            now += MILLI;
+            if (!reports) {
+                limit.unreported(now);
+            }
+            limit.sample(now, 1, (i < 1000 ? 5 : 200) * MILLI, 0);
+        }
+        return limit.current();
+    }
+
+    private Request request(Map<String, String> fields) {
+        return Request.of(fields::get, now);
+    }
+
+    private Stay.Admitted admitted(Door door, Map<String, String> fields) {
+        return (Stay.Admitted) door.enter(request(fields), 0);
+    }
+
+    private static Stay.Refused refused(Stay stay) {
+        return (Stay.Refused) stay;
+    }
+}

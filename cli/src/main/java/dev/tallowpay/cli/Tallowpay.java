@@ -49,7 +49,7 @@ public final class Tallowpay {
                         "  build     Builds and makes the start-up cache. Others do this as needed.",
                         "  test      Checks format and lint, and runs all tests.",
                         "  library   Installs the overload library and the client in the local Maven repository.",
-"  release   Packs an archive that runs without the sources or Maven.",
+                        "  release   Packs an archive that runs without the sources or Maven.",
                         "%nExit codes: 0 passed; 1 failed; 2 bad usage or input; 3 the drill was void.");
         return commandLine;
     }

@@ -1,24 +1,24 @@
 package dev.tallowpay.bench;
 
-import dev.tallowpay.overload.Claim;
-import dev.tallowpay.overload.Clock;
-import dev.tallowpay.overload.service.Door;
-import java.time.Duration;
-import dev.tallowpay.overload.Gate;
-import java.util.Map;
-import dev.tallowpay.overload.service.Position;
-import dev.tallowpay.overload.QueueDelayLimit;
-import dev.tallowpay.overload.service.Request;
-import dev.tallowpay.overload.RetryBudget;
-import dev.tallowpay.overload.service.Route;
-import dev.tallowpay.overload.service.Stay;
-import java.util.concurrent.TimeUnit;
-import dev.tallowpay.overload.service.UnansweredException;
 import com.netflix.concurrency.limits.Limiter;
 import com.netflix.concurrency.limits.limit.Gradient2Limit;
 import com.netflix.concurrency.limits.limiter.SimpleLimiter;
+import dev.tallowpay.overload.Claim;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Gate;
+import dev.tallowpay.overload.QueueDelayLimit;
+import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.overload.service.Door;
+import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.Route;
+import dev.tallowpay.overload.service.Stay;
+import dev.tallowpay.overload.service.UnansweredException;
 import io.github.resilience4j.bulkhead.Bulkhead;
 import io.github.resilience4j.circuitbreaker.CircuitBreaker;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -47,7 +47,8 @@ public class CallCost {
     private final Door door = new Door(Position.EDGE, Clock.SYSTEM);
     private final Route route = new Route("peer", Clock.SYSTEM);
 
-    private final Limiter<Void> netflix = SimpleLimiter.newBuilder().limit(Gradient2Limit.newDefault()).build();
+    private final Limiter<Void> netflix =
+            SimpleLimiter.newBuilder().limit(Gradient2Limit.newDefault()).build();
     private final CircuitBreaker breaker = CircuitBreaker.ofDefaults("peer");
     private final Bulkhead bulkhead = Bulkhead.ofDefaults("peer");
 

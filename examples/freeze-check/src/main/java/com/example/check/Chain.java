@@ -1,18 +1,18 @@
 package com.example.check;
 
-import java.util.ArrayList;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.ConnectException;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The processes of one example, each behind a {@link Tap}. The first that is added is the last that is called. */
 final class Chain implements AutoCloseable {
@@ -41,11 +41,18 @@ final class Chain implements AutoCloseable {
         String name = mainClass.substring(mainClass.lastIndexOf('.') + 1);
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m",
-                "-cp", target.resolve("classes") + ":" + target.resolve("dependency") + "/*",
-                mainClass, portArgument.formatted(port)));
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx256m",
+                "-cp",
+                target.resolve("classes") + ":" + target.resolve("dependency") + "/*",
+                mainClass,
+                portArgument.formatted(port)));
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log(name).toFile()).start();
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log(name).toFile())
+                .start();
         var tap = new Tap(protocol, port);
         services.add(new Service(name, process, port, tap));
         return "127.0.0.1:" + tap.port();

@@ -1,7 +1,7 @@
 package com.example.check;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The callers of an example's edge, who are the only ones to retry. */
 interface Devices {

@@ -1,7 +1,7 @@
 package com.example.check;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Instants, as given by {@link System#nanoTime}. Thread-safe. */
 final class Events {
@@ -12,6 +12,8 @@ final class Events {
     }
 
     long between(long from, long to) {
-        return instants.stream().filter(instant -> instant - from >= 0 && instant - to < 0).count();
+        return instants.stream()
+                .filter(instant -> instant - from >= 0 && instant - to < 0)
+                .count();
     }
 }

@@ -1,9 +1,9 @@
 package com.example.check;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.locks.LockSupport;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Offers an example a steady open-loop load, and freezes its last service for 4 s. Exits with 1 if attempts at
@@ -69,7 +69,8 @@ public final class FreezeCheck {
             });
         }
         sleepUntil(System.nanoTime() + SECOND);
-        var timeline = new Judge.Timeline(start + STEADY * SECOND, start + FREEZE * SECOND, fault.get(), start + END * SECOND);
+        var timeline =
+                new Judge.Timeline(start + STEADY * SECOND, start + FREEZE * SECOND, fault.get(), start + END * SECOND);
         return new Judge(timeline, organic, prompt, answered).report(chain.attempts());
     }
 

@@ -1,28 +1,33 @@
 package com.example.check;
 
-import java.util.concurrent.ExecutionException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
-import java.util.concurrent.CompletableFuture;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import io.grpc.ManagedChannelBuilder;
-import java.util.Map;
-import io.grpc.MethodDescriptor;
-import java.util.concurrent.TimeUnit;
 import java.io.UncheckedIOException;
-import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** A stock gRPC client with an eager retry policy. It has none of the library: it only obeys pushback. */
 final class GrpcDevices implements Devices {
     private static final Map<String, ?> RETRY_POLICY = Map.of(
-            "maxAttempts", 5.0,
-            "initialBackoff", "0.05s",
-            "maxBackoff", "1s",
-            "backoffMultiplier", 2.0,
-            "retryableStatusCodes", List.of("UNAVAILABLE", "RESOURCE_EXHAUSTED"));
+            "maxAttempts",
+            5.0,
+            "initialBackoff",
+            "0.05s",
+            "maxBackoff",
+            "1s",
+            "backoffMultiplier",
+            2.0,
+            "retryableStatusCodes",
+            List.of("UNAVAILABLE", "RESOURCE_EXHAUSTED"));
 
     private static final MethodDescriptor<byte[], byte[]> PLACE = MethodDescriptor.newBuilder(new Bytes(), new Bytes())
             .setType(MethodDescriptor.MethodType.UNARY)
@@ -53,13 +58,15 @@ final class GrpcDevices implements Devices {
         var answered = new CompletableFuture<Boolean>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         var receipt = ClientCalls.futureUnaryCall(channel.newCall(PLACE, options), BASKET);
-        receipt.addListener(() -> {
-            try {
-                answered.complete(receipt.get().length > 0);
-            } catch (ExecutionException | InterruptedException unanswered) {
-                answered.complete(false);
-            }
-        }, Runnable::run);
+        receipt.addListener(
+                () -> {
+                    try {
+                        answered.complete(receipt.get().length > 0);
+                    } catch (ExecutionException | InterruptedException unanswered) {
+                        answered.complete(false);
+                    }
+                },
+                Runnable::run);
         return answered;
     }
 

@@ -1,25 +1,26 @@
 package com.example.check;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import dev.tallowpay.overload.RetryPlan;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.tallowpay.overload.RetryPlan;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
+import java.util.function.Function;
 
 /** HTTP clients that come back when they are booked, as {@link RetryPlan} says. They use both endpoints in turn. */
 final class HttpDevices implements Devices {
     private static final Duration BUDGET = Duration.ofSeconds(2);
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final URI edge;
     private int asked;
 
@@ -30,7 +31,10 @@ final class HttpDevices implements Devices {
     static Devices start(Chain chain) throws IOException {
         String stock = chain.add("com.example.stock.Stock", Tap.Protocol.HTTP_1, "--server.port=%d");
         return new HttpDevices(chain.add(
-                "com.example.storefront.Storefront", Tap.Protocol.HTTP_1, "--server.port=%d", "--stock.url=http://" + stock));
+                "com.example.storefront.Storefront",
+                Tap.Protocol.HTTP_1,
+                "--server.port=%d",
+                "--stock.url=http://" + stock));
     }
 
     @Override
@@ -56,8 +60,10 @@ final class HttpDevices implements Devices {
                     if (wait.isEmpty()) {
                         return CompletableFuture.completedFuture(false);
                     }
-                    Executor later = CompletableFuture.delayedExecutor(wait.getAsLong(), TimeUnit.NANOSECONDS, Runnable::run);
-                    return CompletableFuture.runAsync(() -> {}, later).thenCompose(due -> attempt(request, number + 1, giveUpAt));
+                    Executor later =
+                            CompletableFuture.delayedExecutor(wait.getAsLong(), TimeUnit.NANOSECONDS, Runnable::run);
+                    return CompletableFuture.runAsync(() -> {}, later)
+                            .thenCompose(due -> attempt(request, number + 1, giveUpAt));
                 })
                 .thenCompose(Function.identity());
     }

@@ -41,15 +41,19 @@ record Judge(Timeline timeline, Events organic, Events prompt, Events answered) 
         long span = timeline.end - timeline.steady;
         long window = Math.max(SECOND, span * leastRequests / organic.between(timeline.steady, timeline.end));
         return starts(timeline.steady, timeline.end - window)
-                .mapToDouble(from -> share(attempts, from, from + window)).max().orElseThrow();
+                .mapToDouble(from -> share(attempts, from, from + window))
+                .max()
+                .orElseThrow();
     }
 
     /** From the thaw to the first second from which goodput stays up for ten. */
     private double recoverySeconds(double goodput) {
         return starts(timeline.thawed, timeline.end - 10 * SECOND)
-                .filter(start -> starts(start, start + 9 * SECOND).allMatch(from -> share(prompt, from, from + SECOND) >= goodput))
+                .filter(start -> starts(start, start + 9 * SECOND)
+                        .allMatch(from -> share(prompt, from, from + SECOND) >= goodput))
                 .mapToDouble(start -> (double) (start - timeline.thawed) / SECOND)
-                .findFirst().orElse(Double.POSITIVE_INFINITY);
+                .findFirst()
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     private double share(Events events, long from, long to) {

@@ -1,19 +1,19 @@
 package com.example.check;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.DataInputStream;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.io.FilterInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.io.BufferedInputStream;
-import java.io.BufferedReader;
-import java.io.FilterInputStream;
-import java.io.InputStreamReader;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Relays the connections to one service, and counts the requests on the wire. So it sees hidden retries too, and
@@ -25,7 +25,9 @@ final class Tap {
             @Override
             void count(InputStream in, Runnable request) {
                 new BufferedReader(new InputStreamReader(in, StandardCharsets.ISO_8859_1))
-                        .lines().filter(line -> line.endsWith(" HTTP/1.1")).forEach(line -> request.run());
+                        .lines()
+                        .filter(line -> line.endsWith(" HTTP/1.1"))
+                        .forEach(line -> request.run());
             }
         },
         HTTP_2 {

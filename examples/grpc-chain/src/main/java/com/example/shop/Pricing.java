@@ -1,13 +1,13 @@
 package com.example.shop;
 
+import dev.tallowpay.adapters.grpc.GrpcGuard;
+import dev.tallowpay.overload.service.Position;
 import io.grpc.Channel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import io.grpc.ManagedChannelBuilder;
-import dev.tallowpay.overload.service.Position;
-import io.grpc.stub.StreamObserver;
-import dev.tallowpay.adapters.grpc.GrpcGuard;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 
 /** The middle of the chain, with an asynchronous stub. Arguments: its port, and the address of the ledger. */
 public final class Pricing extends PricingGrpc.PricingImplBase {
@@ -21,13 +21,17 @@ public final class Pricing extends PricingGrpc.PricingImplBase {
 
     @Override
     public void price(Basket basket, StreamObserver<Receipt> reply) {
-        ledger.post(Charge.newBuilder().setAmount(UNIT_PRICE * basket.getQuantity()).build(), reply);
+        ledger.post(
+                Charge.newBuilder().setAmount(UNIT_PRICE * basket.getQuantity()).build(), reply);
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
         var ledger = GrpcGuard.channel(ManagedChannelBuilder.forTarget(args[1]).usePlaintext());
         var address = new InetSocketAddress("127.0.0.1", Integer.parseInt(args[0]));
         GrpcGuard.server(NettyServerBuilder.forAddress(address), Position.INNER)
-                .addService(new Pricing(ledger.build())).build().start().awaitTermination();
+                .addService(new Pricing(ledger.build()))
+                .build()
+                .start()
+                .awaitTermination();
     }
 }

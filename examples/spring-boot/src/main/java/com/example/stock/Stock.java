@@ -1,9 +1,9 @@
 package com.example.stock;
 
-import java.util.concurrent.atomic.AtomicLong;
-import jakarta.servlet.DispatcherType;
-import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.adapters.servlet.GuardFilter;
+import dev.tallowpay.overload.service.Position;
+import jakarta.servlet.DispatcherType;
+import java.util.concurrent.atomic.AtomicLong;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.boot.web.servlet.FilterRegistration;
@@ -19,7 +19,9 @@ public class Stock {
     private final AtomicLong level = new AtomicLong(1_000_000);
 
     @Bean
-    @FilterRegistration(urlPatterns = "/api/*", dispatcherTypes = {DispatcherType.REQUEST, DispatcherType.ASYNC})
+    @FilterRegistration(
+            urlPatterns = "/api/*",
+            dispatcherTypes = {DispatcherType.REQUEST, DispatcherType.ASYNC})
     GuardFilter guard() {
         return new GuardFilter(Position.INNER);
     }

@@ -1,10 +1,10 @@
 package com.example.storefront;
 
-import java.util.concurrent.CompletableFuture;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.URI;
+import java.util.concurrent.CompletableFuture;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.http.client.JdkClientHttpRequestFactory;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -21,7 +21,9 @@ class ShopController {
 
     ShopController(HttpClient http, @Value("${stock.url}") URI stock) {
         this.http = http;
-        this.rest = RestClient.builder().requestFactory(new JdkClientHttpRequestFactory(http)).build();
+        this.rest = RestClient.builder()
+                .requestFactory(new JdkClientHttpRequestFactory(http))
+                .build();
         this.stock = stock;
     }
 
@@ -33,7 +35,8 @@ class ShopController {
     @PostMapping("/api/orders")
     CompletableFuture<String> order() {
         HttpRequest reserve = HttpRequest.newBuilder(stock.resolve("/api/reservations"))
-                .POST(HttpRequest.BodyPublishers.noBody()).build();
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
         return http.sendAsync(reserve, HttpResponse.BodyHandlers.ofString()).thenApply(HttpResponse::body);
     }
 }

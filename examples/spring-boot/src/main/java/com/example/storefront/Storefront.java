@@ -1,10 +1,10 @@
 package com.example.storefront;
 
-import jakarta.servlet.DispatcherType;
-import java.net.http.HttpClient;
-import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.adapters.http.GuardedHttpClient;
 import dev.tallowpay.adapters.servlet.GuardFilter;
+import dev.tallowpay.overload.service.Position;
+import jakarta.servlet.DispatcherType;
+import java.net.http.HttpClient;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.boot.web.servlet.FilterRegistration;
@@ -14,7 +14,9 @@ import org.springframework.context.annotation.Bean;
 @SpringBootApplication
 public class Storefront {
     @Bean
-    @FilterRegistration(urlPatterns = "/api/*", dispatcherTypes = {DispatcherType.REQUEST, DispatcherType.ASYNC})
+    @FilterRegistration(
+            urlPatterns = "/api/*",
+            dispatcherTypes = {DispatcherType.REQUEST, DispatcherType.ASYNC})
     GuardFilter guard() {
         return new GuardFilter(Position.EDGE);
     }

@@ -1,9 +1,9 @@
 package dev.tallowpay.overload.service;
 
-import java.time.Duration;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.Visit;
+import java.time.Duration;
 
 /** How a {@link Door} deals with retries, which depends on its {@link Position}. Thread-safe. */
 interface Desk {

@@ -3,9 +3,9 @@ package dev.tallowpay.overload.service;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 
 /**
  * The call that a handler is working for. Guarded clients find it on the thread, pass its deadline and marks on,

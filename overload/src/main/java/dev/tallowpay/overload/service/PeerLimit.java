@@ -2,9 +2,9 @@ package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.ConcurrencyLimit;
-import java.time.Duration;
 import dev.tallowpay.overload.InferredDelayLimit;
 import dev.tallowpay.overload.QueueDelayLimit;
+import java.time.Duration;
 
 /** Follows the queueing that a peer reports, or infers it from latency while any of its servers reports none. */
 final class PeerLimit implements ConcurrencyLimit {

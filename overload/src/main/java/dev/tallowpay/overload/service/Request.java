@@ -2,10 +2,10 @@ package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Deadline;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call as it arrives.

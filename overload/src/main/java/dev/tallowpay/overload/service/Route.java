@@ -1,14 +1,14 @@
 package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Admission;
-import java.util.function.BiConsumer;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Clock;
-import java.time.Duration;
-import java.util.function.Function;
 import dev.tallowpay.overload.Gate;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One way out of a service: a {@link Gate}, and the marks that travel each way. It never retries. Thread-safe. */
 public final class Route {

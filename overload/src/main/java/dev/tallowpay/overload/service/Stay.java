@@ -2,9 +2,9 @@ package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Gate;
 import dev.tallowpay.overload.Hint;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import dev.tallowpay.overload.Visit;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Door}'s decision. */
 public sealed interface Stay {

@@ -2,11 +2,12 @@ package dev.tallowpay.overload.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DoorTest {
@@ -28,7 +29,8 @@ class DoorTest {
     void theEdgeKeepsTimeForTheWayBackAndInventsNoDeadline() {
         var door = new Door(Position.EDGE, clock);
 
-        assertThat(admitted(door, Map.of("Deadline-Ms", "1000")).errand().timeLeft()).contains(Duration.ofMillis(960));
+        assertThat(admitted(door, Map.of("Deadline-Ms", "1000")).errand().timeLeft())
+                .contains(Duration.ofMillis(960));
         assertThat(admitted(door, Map.of()).errand().timeLeft()).isEmpty();
     }
 
@@ -56,7 +58,10 @@ class DoorTest {
         admitted(door, Map.of()).unanswered();
 
         assertThat(admitted(door, keyed).errand().retry()).isTrue();
-        assertThat(admitted(door, Map.of("Idempotency-Key", "k", "Authorization", "b")).errand().retry()).isFalse();
+        assertThat(admitted(door, Map.of("Idempotency-Key", "k", "Authorization", "b"))
+                        .errand()
+                        .retry())
+                .isFalse();
         assertThat(admitted(door, Map.of()).errand().retry()).isFalse();
     }
 
@@ -64,8 +69,13 @@ class DoorTest {
     void onlyTheEdgeBooksAndOnlyOnceForACall() {
         Stay.Admitted atEdge = admitted(new Door(Position.EDGE, clock), Map.of());
 
-        assertThat(atEdge.unanswered().ticket()).isNotNull().isEqualTo(atEdge.unanswered().ticket());
-        assertThat(admitted(new Door(Position.INNER, clock), Map.of()).unanswered().ticket()).isNull();
+        assertThat(atEdge.unanswered().ticket())
+                .isNotNull()
+                .isEqualTo(atEdge.unanswered().ticket());
+        assertThat(admitted(new Door(Position.INNER, clock), Map.of())
+                        .unanswered()
+                        .ticket())
+                .isNull();
     }
 
     @Test

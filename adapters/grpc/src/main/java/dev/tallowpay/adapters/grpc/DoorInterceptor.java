@@ -1,18 +1,18 @@
 package dev.tallowpay.adapters.grpc;
 
 import dev.tallowpay.overload.Clock;
-import java.util.concurrent.ConcurrentHashMap;
-import io.grpc.Context;
 import dev.tallowpay.overload.service.Door;
-import java.util.Map;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Puts a {@link Door} before each unary method. */

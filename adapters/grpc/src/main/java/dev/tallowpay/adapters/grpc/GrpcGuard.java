@@ -1,9 +1,9 @@
 package dev.tallowpay.adapters.grpc;
 
-import io.grpc.Context;
 import dev.tallowpay.overload.service.Errand;
-import io.grpc.ManagedChannelBuilder;
 import dev.tallowpay.overload.service.Position;
+import io.grpc.Context;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.ServerBuilder;
 
 /**

@@ -1,15 +1,15 @@
 package dev.tallowpay.adapters.grpc;
 
-import io.grpc.ClientCall;
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Route;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+import io.grpc.ClientCall;
 import io.grpc.ForwardingClientCall;
 import io.grpc.ForwardingClientCallListener;
 import io.grpc.Metadata;
-import org.jspecify.annotations.Nullable;
-import dev.tallowpay.overload.service.Route;
 import io.grpc.Status;
-import dev.tallowpay.overload.service.Trouble;
-import dev.tallowpay.overload.service.UnansweredException;
+import org.jspecify.annotations.Nullable;
 
 /** One unary call on a {@link Route}. */
 final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
@@ -71,7 +71,8 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
             }
             Status told = trouble == null
                     ? status
-                    : status.withCause(new UnansweredException(trouble, status.getCode().name(), status.getCause()));
+                    : status.withCause(
+                            new UnansweredException(trouble, status.getCode().name(), status.getCause()));
             onErrand(() -> super.onClose(told, trailers));
         }
 

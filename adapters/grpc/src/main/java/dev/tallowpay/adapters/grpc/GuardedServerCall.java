@@ -1,21 +1,21 @@
 package dev.tallowpay.adapters.grpc;
 
-import io.grpc.Context;
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
-import io.grpc.ForwardingServerCall;
-import io.grpc.ForwardingServerCallListener;
-import dev.tallowpay.overload.Hint;
-import io.grpc.Metadata;
-import org.jspecify.annotations.Nullable;
 import dev.tallowpay.overload.service.Request;
-import io.grpc.ServerCall;
-import io.grpc.Status;
 import dev.tallowpay.overload.service.Stay;
-import java.util.concurrent.TimeUnit;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import io.grpc.Context;
+import io.grpc.ForwardingServerCall;
+import io.grpc.ForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One unary call at a {@link Door}. It is judged when its message is complete, the moment before its handler. */
 final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardingServerCall<Q, A> {

@@ -1,19 +1,19 @@
 package dev.tallowpay.adapters.grpc;
 
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Route;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
-import dev.tallowpay.overload.Clock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import dev.tallowpay.overload.service.Errand;
-import java.util.Map;
 import io.grpc.MethodDescriptor;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import dev.tallowpay.overload.service.Route;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Puts each unary method of one channel on a {@link Route}. */
 final class RouteInterceptor implements ClientInterceptor {

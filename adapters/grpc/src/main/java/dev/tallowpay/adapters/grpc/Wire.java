@@ -1,11 +1,11 @@
 package dev.tallowpay.adapters.grpc;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.grpc.Metadata;
-import org.jspecify.annotations.Nullable;
-import io.grpc.Status;
 import dev.tallowpay.overload.service.Trouble;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The library's terms in gRPC's. */
 final class Wire {

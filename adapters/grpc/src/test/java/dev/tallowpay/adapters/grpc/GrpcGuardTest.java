@@ -2,53 +2,68 @@ package dev.tallowpay.adapters.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
+
+import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Fields;
+import dev.tallowpay.overload.service.Position;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.stub.ClientCalls;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.tallowpay.overload.service.Errand;
-import java.util.concurrent.Executor;
-import dev.tallowpay.overload.service.Fields;
-import java.util.function.Function;
-import java.io.IOException;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.grpc.ManagedChannel;
-import java.util.Map;
-import io.grpc.Metadata;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
-import io.grpc.MethodDescriptor;
-import java.util.Objects;
-import dev.tallowpay.overload.service.Position;
-import io.grpc.Server;
 import io.grpc.stub.ServerCalls;
-import io.grpc.ServerServiceDefinition;
-import java.nio.charset.StandardCharsets;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.io.UncheckedIOException;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class GrpcGuardTest {
     private static final MethodDescriptor<String, String> ASK = MethodDescriptor.newBuilder(new Text(), new Text())
-            .setType(MethodDescriptor.MethodType.UNARY).setFullMethodName("test/Ask").build();
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName("test/Ask")
+            .build();
 
-    private static final Map<String, ?> RETRYING = Map.of("methodConfig", List.of(Map.of(
-            "name", List.of(Map.of()),
-            "retryPolicy", Map.of("maxAttempts", 3.0, "initialBackoff", "0.001s", "maxBackoff", "0.001s",
-                    "backoffMultiplier", 1.0, "retryableStatusCodes", List.of("UNAVAILABLE")))));
+    private static final Map<String, ?> RETRYING = Map.of(
+            "methodConfig",
+            List.of(Map.of(
+                    "name", List.of(Map.of()),
+                    "retryPolicy",
+                            Map.of(
+                                    "maxAttempts",
+                                    3.0,
+                                    "initialBackoff",
+                                    "0.001s",
+                                    "maxBackoff",
+                                    "0.001s",
+                                    "backoffMultiplier",
+                                    1.0,
+                                    "retryableStatusCodes",
+                                    List.of("UNAVAILABLE")))));
 
     private final List<Runnable> cleanUp = new ArrayList<>();
     private final AtomicInteger handled = new AtomicInteger();
@@ -64,7 +79,8 @@ class GrpcGuardTest {
 
         assertThatThrownBy(() -> ask(open(retrying(failing)))).hasMessageStartingWith("UNAVAILABLE");
         assertThat(handled.getAndSet(0)).isEqualTo(3);
-        assertThatThrownBy(() -> ask(open(GrpcGuard.channel(retrying(failing))))).hasMessageStartingWith("UNAVAILABLE");
+        assertThatThrownBy(() -> ask(open(GrpcGuard.channel(retrying(failing)))))
+                .hasMessageStartingWith("UNAVAILABLE");
         assertThat(handled).hasValue(1);
     }
 
@@ -83,7 +99,10 @@ class GrpcGuardTest {
             if (handled.get() == 0) {
                 fail(question, reply);
             } else {
-                answer(reply, "retry " + errand.retry() + ", deadline " + errand.timeLeft().isPresent());
+                answer(
+                        reply,
+                        "retry " + errand.retry() + ", deadline "
+                                + errand.timeLeft().isPresent());
             }
         });
         String edge = serve(Position.EDGE, relayTo(serve(Position.INNER, relayTo(last))));
@@ -126,14 +145,16 @@ class GrpcGuardTest {
 
     @Test
     void aStalledPeerIsSparedNearlyAllCalls() throws Exception {
-        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(Function.identity(), (question, reply) -> {}))));
+        Channel channel = open(GrpcGuard.channel(
+                InProcessChannelBuilder.forName(serve(Function.identity(), (question, reply) -> {}))));
         for (int i = 0; i < 8; i++) {
             ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         }
         Thread.sleep(200);
 
         long refused = IntStream.range(0, 200)
-                .filter(i -> ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?").isDone())
+                .filter(i -> ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?")
+                        .isDone())
                 .count();
 
         assertThat(refused).isGreaterThan(100);
@@ -161,15 +182,19 @@ class GrpcGuardTest {
 
     private ServerCalls.UnaryMethod<String, String> relayTo(String server) {
         Channel next = open(GrpcGuard.channel(InProcessChannelBuilder.forName(server)));
-        return (question, reply) -> answer(reply, ClientCalls.blockingUnaryCall(next, ASK, CallOptions.DEFAULT, question));
+        return (question, reply) ->
+                answer(reply, ClientCalls.blockingUnaryCall(next, ASK, CallOptions.DEFAULT, question));
     }
 
     private static String ask(Channel channel) {
-        return ClientCalls.blockingUnaryCall(channel, ASK, CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS), "?");
+        return ClientCalls.blockingUnaryCall(
+                channel, ASK, CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS), "?");
     }
 
     private static InProcessChannelBuilder retrying(String server) {
-        return InProcessChannelBuilder.forName(server).defaultServiceConfig(RETRYING).enableRetry();
+        return InProcessChannelBuilder.forName(server)
+                .defaultServiceConfig(RETRYING)
+                .enableRetry();
     }
 
     private Channel open(InProcessChannelBuilder builder) {
@@ -182,11 +207,17 @@ class GrpcGuardTest {
         return serve(builder -> GrpcGuard.server(builder, position), handler);
     }
 
-    private String serve(Function<InProcessServerBuilder, InProcessServerBuilder> setUp, ServerCalls.UnaryMethod<String, String> handler) throws IOException {
+    private String serve(
+            Function<InProcessServerBuilder, InProcessServerBuilder> setUp,
+            ServerCalls.UnaryMethod<String, String> handler)
+            throws IOException {
         String name = InProcessServerBuilder.generateName();
         Server server = setUp.apply(InProcessServerBuilder.forName(name))
-                .addService(ServerServiceDefinition.builder("test").addMethod(ASK, ServerCalls.asyncUnaryCall(handler)).build())
-                .build().start();
+                .addService(ServerServiceDefinition.builder("test")
+                        .addMethod(ASK, ServerCalls.asyncUnaryCall(handler))
+                        .build())
+                .build()
+                .start();
         cleanUp.add(server::shutdownNow);
         return name;
     }

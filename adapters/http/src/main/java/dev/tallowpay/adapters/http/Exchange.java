@@ -1,24 +1,24 @@
 package dev.tallowpay.adapters.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
 import dev.tallowpay.overload.service.Errand;
-import java.util.concurrent.Executor;
 import dev.tallowpay.overload.service.Fields;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tallowpay.overload.service.Route;
-import java.util.stream.Stream;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import java.io.IOException;
 import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP call on a {@link Route}. Closing it gives its place back, if nothing else has. */
 final class Exchange implements AutoCloseable {
@@ -54,7 +54,9 @@ final class Exchange implements AutoCloseable {
 
     <T> HttpResponse<T> accept(HttpResponse<T> response) throws UnansweredException {
         HttpHeaders headers = response.headers();
-        trip.replied(Trouble.ofHttpStatus(response.statusCode()), name -> headers.firstValue(name).orElse(null));
+        trip.replied(
+                Trouble.ofHttpStatus(response.statusCode()),
+                name -> headers.firstValue(name).orElse(null));
         Trouble refusal = refusal(response.statusCode(), headers);
         if (refusal != null) {
             throw new UnansweredException(refusal, host() + " replied " + response.statusCode(), null);

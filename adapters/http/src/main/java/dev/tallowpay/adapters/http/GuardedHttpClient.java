@@ -1,20 +1,20 @@
 package dev.tallowpay.adapters.http;
 
 import dev.tallowpay.overload.Clock;
-import java.util.concurrent.CompletableFuture;
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Route;
+import dev.tallowpay.overload.service.UnansweredException;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tallowpay.overload.service.Route;
-import java.net.URI;
-import dev.tallowpay.overload.service.UnansweredException;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.PushPromiseHandler;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link HttpClient} that refuses calls at once while their host is stalled or overloaded, passes on the

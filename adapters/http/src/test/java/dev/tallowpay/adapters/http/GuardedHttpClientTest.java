@@ -2,24 +2,25 @@ package dev.tallowpay.adapters.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.BeforeAll;
+
 import dev.tallowpay.overload.Clock;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.util.Map;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class GuardedHttpClientTest {
@@ -33,7 +34,8 @@ class GuardedHttpClientTest {
     @Test
     void sendsAGetOnce() throws IOException {
         try (Peer peer = Peer.hangingUp()) {
-            assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding())).isInstanceOf(UnansweredException.class);
+            assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding()))
+                    .isInstanceOf(UnansweredException.class);
             assertThat(peer.requests).hasValue(1);
         }
     }
@@ -47,8 +49,9 @@ class GuardedHttpClientTest {
             exchange.close();
         })) {
             var second = new CompletableFuture<CompletableFuture<HttpResponse<Void>>>();
-            errand(Map.of("Attempt", "3", "Deadline-Ms", "30000")).run(() -> http.sendAsync(peer.get(), BodyHandlers.discarding())
-                    .thenRun(() -> second.complete(http.sendAsync(peer.get(), BodyHandlers.discarding()))));
+            errand(Map.of("Attempt", "3", "Deadline-Ms", "30000"))
+                    .run(() -> http.sendAsync(peer.get(), BodyHandlers.discarding())
+                            .thenRun(() -> second.complete(http.sendAsync(peer.get(), BodyHandlers.discarding()))));
             second.get().get();
         }
 
@@ -64,11 +67,14 @@ class GuardedHttpClientTest {
             Errand errand = errand(Map.of("Deadline-Ms", "1000"));
             errand.run(() -> {
                 assertThatThrownBy(() -> http.send(silent.get(), BodyHandlers.discarding()))
-                        .isInstanceOfSatisfying(UnansweredException.class, e -> assertThat(e.trouble()).isEqualTo(Trouble.EXPIRED));
+                        .isInstanceOfSatisfying(
+                                UnansweredException.class,
+                                e -> assertThat(e.trouble()).isEqualTo(Trouble.EXPIRED));
                 while (!errand.timeLeft().orElseThrow().isZero()) {
                     Thread.onSpinWait();
                 }
-                assertThatThrownBy(() -> http.send(silent.get(), BodyHandlers.discarding())).hasMessageContaining("was not called");
+                assertThatThrownBy(() -> http.send(silent.get(), BodyHandlers.discarding()))
+                        .hasMessageContaining("was not called");
             });
         }
     }
@@ -80,9 +86,12 @@ class GuardedHttpClientTest {
             exchange.sendResponseHeaders(429, -1);
             exchange.close();
         })) {
-            assertThat(http.send(peer.get(), BodyHandlers.discarding()).statusCode()).isEqualTo(429);
-            errand(Map.of()).run(() -> assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding()))
-                    .isInstanceOf(UnansweredException.class).hasMessageEndingWith("replied 429"));
+            assertThat(http.send(peer.get(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(429);
+            errand(Map.of())
+                    .run(() -> assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding()))
+                            .isInstanceOf(UnansweredException.class)
+                            .hasMessageEndingWith("replied 429"));
         }
     }
 

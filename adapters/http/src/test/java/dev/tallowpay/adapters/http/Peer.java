@@ -1,13 +1,13 @@
 package dev.tallowpay.adapters.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.net.http.HttpRequest;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
+import java.net.http.HttpRequest;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server on loopback that counts its requests. */
 final class Peer implements AutoCloseable {
@@ -31,7 +31,9 @@ final class Peer implements AutoCloseable {
     }
 
     HttpRequest get() {
-        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getAddress().getPort())).build();
+        return HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+                .build();
     }
 
     @Override

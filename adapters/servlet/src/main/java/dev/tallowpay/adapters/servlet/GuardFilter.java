@@ -1,27 +1,27 @@
 package dev.tallowpay.adapters.servlet;
 
-import jakarta.servlet.Filter;
-import jakarta.servlet.ServletRequest;
-import jakarta.servlet.ServletResponse;
-import jakarta.servlet.AsyncContext;
-import jakarta.servlet.AsyncEvent;
-import jakarta.servlet.AsyncListener;
 import dev.tallowpay.overload.Clock;
-import jakarta.servlet.DispatcherType;
 import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
+import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.Stay;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import dev.tallowpay.overload.service.Position;
-import dev.tallowpay.overload.service.Request;
-import jakarta.servlet.ServletException;
-import dev.tallowpay.overload.service.Stay;
-import dev.tallowpay.overload.service.Trouble;
-import dev.tallowpay.overload.service.UnansweredException;
 
 /**
  * Overload control for the requests that it is mapped to. Map it for the {@code REQUEST} and {@code ASYNC}

@@ -1,13 +1,13 @@
 package dev.tallowpay.adapters.servlet;
 
-import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.Hint;
+import dev.tallowpay.overload.service.Fields;
+import dev.tallowpay.overload.service.Stay;
+import dev.tallowpay.overload.service.Trouble;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
-import dev.tallowpay.overload.service.Stay;
 import java.util.concurrent.TimeUnit;
-import dev.tallowpay.overload.service.Trouble;
 
 /** Adds the time to return to every 429, 503 and 504 that the application sends itself. */
 final class HintingResponse extends HttpServletResponseWrapper {

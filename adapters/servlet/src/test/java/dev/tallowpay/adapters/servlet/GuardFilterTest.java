@@ -1,40 +1,42 @@
 package dev.tallowpay.adapters.servlet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
-import jakarta.servlet.AsyncContext;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import jakarta.servlet.DispatcherType;
-import java.util.EnumSet;
+
 import dev.tallowpay.overload.service.Errand;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Objects;
-import java.nio.file.Path;
-import dev.tallowpay.overload.service.Position;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import dev.tallowpay.overload.service.Trouble;
-import java.net.URI;
-import dev.tallowpay.overload.service.UnansweredException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.startup.Tomcat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class GuardFilterTest {
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Tomcat tomcat = new Tomcat();
     private final BlockingQueue<AsyncContext> suspended = new LinkedBlockingQueue<>();
 
@@ -44,14 +46,18 @@ class GuardFilterTest {
         tomcat.setBaseDir(folder.toString());
         tomcat.setPort(0);
         tomcat.getConnector().setProperty("address", "127.0.0.1");
-        tomcat.addContext("", null).addServletContainerInitializer((classes, context) -> {
-            var filter = context.addFilter("guard", new GuardFilter(Position.EDGE));
-            filter.setAsyncSupported(true);
-            filter.addMappingForUrlPatterns(EnumSet.of(DispatcherType.REQUEST, DispatcherType.ASYNC), false, "/*");
-            var servlet = context.addServlet("application", new Application());
-            servlet.setAsyncSupported(true);
-            servlet.addMapping("/*");
-        }, null);
+        tomcat.addContext("", null)
+                .addServletContainerInitializer(
+                        (classes, context) -> {
+                            var filter = context.addFilter("guard", new GuardFilter(Position.EDGE));
+                            filter.setAsyncSupported(true);
+                            filter.addMappingForUrlPatterns(
+                                    EnumSet.of(DispatcherType.REQUEST, DispatcherType.ASYNC), false, "/*");
+                            var servlet = context.addServlet("application", new Application());
+                            servlet.setAsyncSupported(true);
+                            servlet.addMapping("/*");
+                        },
+                        null);
         tomcat.start();
     }
 
@@ -115,12 +121,14 @@ class GuardFilterTest {
 
     private static void assertBooked(HttpResponse<String> response, int status) {
         assertThat(response.statusCode()).isEqualTo(status);
-        assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThanOrEqualTo(1);
+        assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow())
+                .isGreaterThanOrEqualTo(1);
         assertThat(response.headers().firstValue("Retry-Ticket")).isPresent();
     }
 
     private CompletableFuture<HttpResponse<String>> get(String path, String... header) {
-        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path));
+        var request = HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path));
         if (header.length > 0) {
             request.headers(header);
         }
@@ -131,10 +139,14 @@ class GuardFilterTest {
         @Override
         protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
             switch (request.getRequestURI()) {
-                case "/refused" -> throw new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
+                case "/refused" ->
+                    throw new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
                 case "/bug" -> throw new IllegalStateException("a bug, thrown on purpose");
                 case "/suspend" -> suspended.add(request.startAsync());
-                default -> response.getWriter().print("retry " + Objects.requireNonNull(Errand.current()).retry());
+                default ->
+                    response.getWriter()
+                            .print("retry "
+                                    + Objects.requireNonNull(Errand.current()).retry());
             }
         }
     }

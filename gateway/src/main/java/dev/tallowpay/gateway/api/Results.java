@@ -49,8 +49,8 @@ final class Results {
             case QUOTE -> quote(json, response.getQuote());
             case ACCOUNT ->
                 json.writeNumberField("balance", response.getAccount().getBalance());
-            case ORDERS -> page(json, "orders", response.getOrders(), event -> order(json, event, caller));
-            case EVENTS -> page(json, "events", response.getEvents(), event -> event(json, event));
+            case ORDERS -> new Pages(json).orders(response.getOrders(), caller);
+            case EVENTS -> new Pages(json).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);
             case DECLINE, REJECTION, RESULT_NOT_SET ->
                 throw new IllegalArgumentException(response.getResultCase() + " is no success");
@@ -104,48 +104,5 @@ final class Results {
             json.writeEndObject();
         }
         json.writeEndArray();
-    }
-
-    private interface Entry {
-        void write(Event event) throws IOException;
-    }
-
-    private static void page(JsonGenerator json, String name, Events page, Entry entry) throws IOException {
-        json.writeArrayFieldStart(name);
-        for (Event event : page.getEventsList()) {
-            json.writeStartObject();
-            entry.write(event);
-            json.writeStringField(
-                    "time", Instant.ofEpochMilli(event.getTimeUnixMs()).toString());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-        json.writeStringField("next", Long.toString(page.getNext()));
-        json.writeBooleanField("more", page.getMore());
-    }
-
-    private static void order(JsonGenerator json, Event event, String caller) throws IOException {
-        boolean bought = Party.of(caller) == Party.SHOPPER;
-        json.writeStringField("order_id", event.getOrderId());
-        json.writeStringField("shopper", Party.SHOPPER.id(bought ? caller : event.getCounterparty()));
-        json.writeStringField("merchant", Party.MERCHANT.id(bought ? event.getCounterparty() : caller));
-        json.writeNumberField("total", Math.abs(event.getChange()));
-    }
-
-    private static void event(JsonGenerator json, Event event) throws IOException {
-        json.writeNumberField("sequence", event.getSequence());
-        json.writeStringField(
-                "type",
-                switch (event.getKind()) {
-                    case ORDER -> "order";
-                    case REFUND -> "refund";
-                    case TOP_UP -> "top_up";
-                    case KIND_UNSPECIFIED, UNRECOGNIZED -> "other";
-                });
-        json.writeNumberField("change", event.getChange());
-        json.writeStringField("counterparty", event.getCounterparty());
-        if (!event.getOrderId().isEmpty()) {
-            json.writeStringField("order_id", event.getOrderId());
-        }
     }
 }

@@ -20,7 +20,9 @@ import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.math.BigInteger;
 import java.net.URLEncoder;
+import java.time.Instant;
 import java.util.ArrayList;
+import net.jqwik.api.constraints.LongRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -111,6 +113,14 @@ class ParserPropertiesTest {
         answer(Call.of("GET", "/v1/keys/" + URLEncoder.encode(key, UTF_8).replace("+", "%20"))
                 .as("shopper:a"));
         assertThat(((Request) attempts.getFirst().request()).getKey()).isEqualTo(key);
+    }
+
+    @Property(seed = "4")
+    void timesReadBackAsTheyWere(@ForAll List<@LongRange(max = 4_000_000_000_000L) Long> times) {
+        Timestamps timestamps = new Timestamps();
+        for (long time : times) {
+            assertThat(Instant.parse(new String(timestamps.format(time), UTF_8))).isEqualTo(Instant.ofEpochMilli(time));
+        }
     }
 
     @Property(seed = "3")

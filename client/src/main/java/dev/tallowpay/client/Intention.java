@@ -106,7 +106,7 @@ public final class Intention {
     public boolean silent(Survey survey, long now, RandomGenerator random) {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
         gateway = survey.refuge() >= 0 ? survey.refuge() : anotherGateway(random);
-        return again(RetryPlan.afterSilence(survey.silentShare(), giveUpAt - now, random), null, now);
+        return again(RetryPlan.afterSilence(survey.spanShare(), giveUpAt - now, random), null, now);
     }
 
     /**

@@ -55,12 +55,12 @@ public final class Survey {
     }
 
     /**
-     * The silent share of the sample, the device's own gateway included. If a share f of the fleet is silent,
-     * the inverse of this averages at most 1/f over the devices affected. So spreading each of them over this
-     * share of the full span brings them back no faster than a wholly silent fleet would, whatever f is.
+     * The share of the full span over which to come back: silent gateways, the device's own included, for each that
+     * replied. The callers of the silent ones land on the others, and must fit into those gateways' retry budgets.
      */
-    double silentShare() {
-        return (1.0 + witnesses.length - replies) / (1.0 + witnesses.length);
+    double spanShare() {
+        int silent = 1 + witnesses.length - replies;
+        return silent >= replies ? 1 : (double) silent / replies;
     }
 
     /** A gateway that replied, or -1. */

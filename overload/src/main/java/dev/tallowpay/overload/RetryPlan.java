@@ -39,10 +39,10 @@ public final class RetryPlan {
      * After silence from one of several servers. The fewer of them are silent, the fewer callers have to
      * come back, and the sooner they all can.
      *
-     * @param silentShare the silent share of a random sample of the servers, counting the caller's own
+     * @param spanShare the part of {@link #SILENCE_SPAN} to use; above 0 and at most 1
      */
-    public static OptionalLong afterSilence(double silentShare, long patienceNanos, RandomGenerator random) {
-        long wait = random.nextLong((long) (silentShare * SILENCE_SPAN.toNanos()));
+    public static OptionalLong afterSilence(double spanShare, long patienceNanos, RandomGenerator random) {
+        long wait = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));
         return wait + LAST_CALL_NANOS <= patienceNanos ? OptionalLong.of(wait) : OptionalLong.empty();
     }
 }

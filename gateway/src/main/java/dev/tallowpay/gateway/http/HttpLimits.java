@@ -19,11 +19,11 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
     /** Requests waiting their turn on one HTTP/1.1 connection. Later ones wait in the socket. */
     static final int PIPELINE = 64;
 
-    static final int MAX_CONNECTIONS = 16_384;
+    static final int MAX_CONNECTIONS = 65_536;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** Sized so that callers cannot fill the heap. */
+    /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection takes about 5 KiB of it. */
     public static final HttpLimits DEFAULT = new HttpLimits(
             (int) Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)),
             4_096,

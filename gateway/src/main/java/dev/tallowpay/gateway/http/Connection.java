@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Whether the input being read has waited through a pause that the session has not yet dealt with. */
     boolean inputWaited() {
         return !age.pinned() && readAt - age.arrivedAt() > PAUSE_NANOS;
+    }
+
+    LinkWatch.Delivery delivery() {
+        if (!channel.isActive()) {
+            return LinkWatch.Delivery.ACKNOWLEDGED;
+        }
+        EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
+        if (tcp.retransmits() > 0) {
+            return LinkWatch.Delivery.RETRANSMITTING;
+        }
+        return tcp.unacked() > 0 ? LinkWatch.Delivery.IN_FLIGHT : LinkWatch.Delivery.ACKNOWLEDGED;
     }
 
     /** Pushes back on a caller who sends faster than it is served, or does not read. */

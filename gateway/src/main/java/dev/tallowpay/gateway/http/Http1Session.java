@@ -87,7 +87,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         }
         waitedBytes = connection.inputWaited() ? waitedBytes + bytes : 0;
         if (waitedBytes >= MAY_FILL_WINDOW_BYTES) {
-            age.pin();
+            age.pin(age.arrivedAt());
             pinnedAt = connection.now();
         }
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** HTTP/2, straight from frames to requests. */
@@ -32,12 +33,14 @@ final class Http2Session extends Http2EventAdapter implements Session {
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
     private static final long CLOSE_PING = 0;
+    private static final long WATCH_PING = -1;
 
     /** A request whose body has not all come. */
     private record Receiving(Inbound request, long sinceSweep) {}
 
     private final Connection connection;
     private final Http2Codec codec;
+    private final LinkWatch link;
     private final PropertyKey receivingKey;
     private int lastStreamId;
     private int receiving;
@@ -50,6 +53,7 @@ final class Http2Session extends Http2EventAdapter implements Session {
     Http2Session(Connection connection) {
         this.connection = connection;
         this.codec = Http2Codec.of(this, connection.all().limits().streams());
+        this.link = new LinkWatch(connection.all().loop(), () -> ping(WATCH_PING), connection::delivery);
         this.receivingKey = codec.connection().newKey();
         codec.connection().addListener(this);
     }
@@ -65,14 +69,16 @@ final class Http2Session extends Http2EventAdapter implements Session {
     }
 
     /**
-     * After a pause, more old requests may wait behind a full TCP window. The caller's reply to a PING queues
+     * After a pause or a cut, more old requests may wait in the caller's socket. The caller's reply to a PING queues
      * behind them all, and so marks exactly where they end.
      */
     @Override
     public void onInput(int bytes) {
-        if (connection.inputWaited()) {
-            connection.age().pin();
-            backlogPingAt = connection.now();
+        long now = connection.now();
+        OptionalLong cutAt = link.onInput(now);
+        if (cutAt.isPresent() || connection.inputWaited()) {
+            connection.age().pin(cutAt.orElse(connection.age().arrivedAt()));
+            backlogPingAt = now;
             backlogPing = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
             ping(backlogPing);
         }
@@ -117,6 +123,7 @@ final class Http2Session extends Http2EventAdapter implements Session {
             return;
         }
         lastStreamId = streamId;
+        link.onRequest();
         if (connection.inProgress() >= connection.all().limits().streams()) {
             throw Http2Exception.streamError(streamId, Http2Error.REFUSED_STREAM, "too many requests in progress");
         }

@@ -33,11 +33,11 @@ final class InputAge {
     }
 
     /**
-     * Keeps input this old until {@link #unpin}, even if the socket runs dry: behind a full receive window,
+     * Dates input at {@code since} until {@link #unpin}, even if the socket runs dry: behind a full receive window,
      * more of it waits on the sender's side.
      */
-    void pin() {
-        pinnedAt = arrivedAt;
+    void pin(long since) {
+        pinnedAt = since;
         pinned = true;
     }
 

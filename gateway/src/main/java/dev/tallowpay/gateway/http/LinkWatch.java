@@ -1,0 +1,74 @@
+package dev.tallowpay.gateway.http;
+
+import dev.tallowpay.rpc.Loop;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/**
+ * Tells a busy connection that was cut off from one whose caller has nothing to say. When a cut heals, TCP delivers
+ * seconds of requests at once, most of them long given up, and they must not count as new.
+ *
+ * <p>It goes by TCP's acknowledgement of a PING and not by the reply, because many clients do not read an idle
+ * connection.
+ */
+final class LinkWatch {
+    /** What the kernel knows of the bytes that we have sent. */
+    enum Delivery {
+        ACKNOWLEDGED,
+        IN_FLIGHT,
+        RETRANSMITTING
+    }
+
+    static final Duration PERIOD = Duration.ofMillis(250);
+
+    private static final long PERIOD_NANOS = PERIOD.toNanos();
+
+    private final Loop loop;
+    private final Runnable ping;
+    private final Supplier<Delivery> delivery;
+    private long requestAt;
+    private long inputAt;
+    private boolean watching;
+    private boolean pinged;
+    private boolean cutOff;
+
+    LinkWatch(Loop loop, Runnable ping, Supplier<Delivery> delivery) {
+        this.loop = loop;
+        this.ping = ping;
+        this.delivery = delivery;
+        this.requestAt = loop.nanos() - PERIOD_NANOS;
+    }
+
+    /** If this input ends a cut, says when the caller was last heard. */
+    OptionalLong onInput(long now) {
+        OptionalLong lastHeard = cutOff ? OptionalLong.of(inputAt) : OptionalLong.empty();
+        cutOff = false;
+        inputAt = now;
+        return lastHeard;
+    }
+
+    /** A device that calls now and then is never watched, so it costs no timer and no packet. */
+    void onRequest() {
+        if (!watching && inputAt - requestAt < PERIOD_NANOS) {
+            watching = true;
+            loop.after(PERIOD, this::look);
+        }
+        requestAt = inputAt;
+        pinged = false;
+    }
+
+    private void look() {
+        if (pinged) {
+            Delivery state = delivery.get();
+            cutOff = state == Delivery.RETRANSMITTING;
+            watching = state == Delivery.IN_FLIGHT;
+        } else if (loop.nanos() - requestAt >= PERIOD_NANOS) {
+            ping.run();
+            pinged = true;
+        }
+        if (watching) {
+            loop.after(PERIOD, this::look);
+        }
+    }
+}

@@ -127,9 +127,14 @@ final class Attempts<T> {
     private void onFailure(Throwable failure, CompletableFuture<Survey> early) {
         int failed = intention.gateway();
         Problem problem = new Problem(0, "no_answer", gateways.url(failed, "") + ": " + failure, null);
-        if (failure instanceof ConnectException
-                || failure instanceof HttpConnectTimeoutException
-                || failure instanceof SSLHandshakeException) {
+        if (failure instanceof HttpConnectTimeoutException) {
+            // A survey begun only now could find a network that has just healed, and send everybody in at once.
+            early.completeOnTimeout(Survey.NONE, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS)
+                    .thenAccept(survey -> step(() -> moveOn(
+                            failed,
+                            intention.connectTimedOut(survey, System.nanoTime(), gateways.random.get()),
+                            problem)));
+        } else if (failure instanceof ConnectException || failure instanceof SSLHandshakeException) {
             moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
         } else {
             (early.isDone() ? early : gateways.surveyAround(failed))

@@ -110,7 +110,7 @@ public final class Intention {
     }
 
     /**
-     * No connection could be made, so nothing was sent and this was no attempt.
+     * The connection was refused, so nothing was sent and this was no attempt.
      *
      * @return whether to try again, usually at once and elsewhere
      */
@@ -122,7 +122,28 @@ public final class Intention {
             dueAt = now;
             return giveUpAt - now > 0;
         }
-        // Every device is locked out, and they must not all be at the door when it opens.
+        return lockedOut(now, random);
+    }
+
+    /**
+     * Connecting timed out, so nothing was sent and this was no attempt. Trying gateway after gateway would keep
+     * seconds' worth of devices knocking, to get in all together when a network heals.
+     *
+     * @return whether to try again
+     */
+    public boolean connectTimedOut(Survey survey, long now, RandomGenerator random) {
+        ticket = null;
+        if (survey.refuge() < 0) {
+            gateway = anotherGateway(random);
+            return lockedOut(now, random);
+        }
+        gateway = survey.refuge();
+        dueAt = now;
+        return giveUpAt - now > 0;
+    }
+
+    /** Every device is locked out, and they must not all be at the door when it opens. */
+    private boolean lockedOut(long now, RandomGenerator random) {
         failedConnects = 0;
         OptionalLong wait = RetryPlan.afterSilence(giveUpAt - now, random);
         dueAt = now + wait.orElse(0);

@@ -62,6 +62,20 @@ class IntentionTest {
     }
 
     @Test
+    void afterAConnectTimeoutGoesOnAtOnceOnlyIfAnotherGatewayReplied() {
+        Survey survey = write.survey(random);
+        survey.replied(0);
+        write.connectTimedOut(survey, SECOND, random);
+        assertThat(write.dueAt()).isEqualTo(SECOND);
+        assertThat(write.gateway()).isEqualTo(survey.witness(0));
+
+        write.connectTimedOut(write.survey(random), 2 * SECOND, random);
+        assertThat(write.dueAt()).isGreaterThan(2 * SECOND);
+        assertThat(write.number()).isEqualTo(1);
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
     void afterSilenceGoesToAGatewayThatReplied() {
         Survey survey = write.survey(random);
         survey.replied(2);

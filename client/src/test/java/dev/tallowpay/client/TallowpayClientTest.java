@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Item;
 import dev.tallowpay.client.Messages.Receipt;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -133,6 +135,21 @@ class TallowpayClientTest {
                     .send();
 
             assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(live.requests.get(0).headers()).containsEntry("Attempt", "1");
+        }
+    }
+
+    @Test
+    void aHandshakeThatHangsIsNoAttempt() throws Exception {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                ScriptedGateway live = new ScriptedGateway(PAID)) {
+            URI url = URI.create("https://127.0.0.1:" + frozen.getLocalPort());
+
+            Result<Receipt> result = client(Duration.ZERO, url, live.url())
+                    .checkout(BASKET, 2598)
+                    .send();
+
+            assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
             assertThat(live.requests.get(0).headers()).containsEntry("Attempt", "1");
         }
     }

@@ -12,7 +12,8 @@ final class Clients {
 
     static ClientSettings settings(Cluster cluster, String subject, List<Slot> gateways) {
         String token = cluster.token(subject, Duration.ofHours(1));
-        ClientSettings settings = ClientSettings.of(gateways.stream().map(Slot::url).toList(), () -> token)
+        ClientSettings settings = ClientSettings.of(
+                        gateways.stream().map(Slot::url).toList(), () -> token)
                 .withPatience(Duration.ofSeconds(90));
         return gateways.getFirst().url().getScheme().equals("https") ? settings.withTls(cluster.clientTls()) : settings;
     }

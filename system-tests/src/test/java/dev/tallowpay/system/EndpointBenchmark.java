@@ -90,7 +90,10 @@ final class EndpointBenchmark {
         AtomicLong left = new AtomicLong(orders);
         inParallel(PRELOADERS, () -> {
             long order = left.getAndDecrement();
-            return order > 0 && insist(crowd.get((int) (order % 8)).checkout(basket("large", 1), 100)).total() == 100;
+            return order > 0
+                    && insist(crowd.get((int) (order % 8)).checkout(basket("large", 1), 100))
+                                    .total()
+                            == 100;
         });
         Eventually.until("settlement", () -> running.balance("merchant:large") == 100 * orders);
     }
@@ -102,11 +105,23 @@ final class EndpointBenchmark {
             String input = String.format("%,d orders", count);
             time("account", input, merchant::account, account -> account.balance() == 100 * count);
             time("orders, page of 10", input, () -> merchant.orders(cursor(count, 10), 10), page -> full(page, 10));
-            time("events, page of 10", input, () -> merchant.events(cursor(count, 10), 10), page -> page.events().size() == 10);
+            time(
+                    "events, page of 10",
+                    input,
+                    () -> merchant.events(cursor(count, 10), 10),
+                    page -> page.events().size() == 10);
         }
         String input = String.format("%,d orders", orders);
-        time("orders, page of 500", input, () -> largeMerchant.orders(cursor(orders, 500), 500), page -> full(page, 500));
-        time("events, page of 500", input, () -> largeMerchant.events(cursor(orders, 500), 500), page -> page.events().size() == 500);
+        time(
+                "orders, page of 500",
+                input,
+                () -> largeMerchant.orders(cursor(orders, 500), 500),
+                page -> full(page, 500));
+        time(
+                "events, page of 500",
+                input,
+                () -> largeMerchant.events(cursor(orders, 500), 500),
+                page -> page.events().size() == 500);
     }
 
     private void timeBasketsAndCarts() throws Exception {
@@ -117,19 +132,35 @@ final class EndpointBenchmark {
             time("quote", input, () -> shopper.quote(basket), quote -> quote.total() == 100L * lines);
             time("checkout", input, () -> shopper.checkout(basket, 100L * lines), paid -> paid.total() == 100L * lines);
             time("cart", input, shopper::cart, cart -> cart.items().size() == lines);
-            time("remove from cart", input, () -> shopper.removeFromCart("large", "none"), cart -> cart.items().size() == lines);
+            time(
+                    "remove from cart",
+                    input,
+                    () -> shopper.removeFromCart("large", "none"),
+                    cart -> cart.items().size() == lines);
             AtomicLong turn = new AtomicLong();
             // One line holds 10,000 at most, and a full cart takes no new line.
-            time("add to cart", input, () -> shopper.addToCart("large", "sku-" + turn.getAndIncrement() % lines, 1),
-                    added -> added.added() == 1, 4_500L * lines);
+            time(
+                    "add to cart",
+                    input,
+                    () -> shopper.addToCart("large", "sku-" + turn.getAndIncrement() % lines, 1),
+                    added -> added.added() == 1,
+                    4_500L * lines);
         }
         insist(largeMerchant.setPrice("dear", 1_000_000));
         Write<Receipt> dear = largeShopper.checkout(new Basket("large", List.of(new Item("dear", 1))), 1_000_000);
         String order = insist(dear).orderId();
         time("refund", "the large merchant", () -> largeMerchant.refund(order, 1), refund -> refund.amount() == 1);
         time("replay", "a checkout", () -> dear, paid -> paid.orderId().equals(order));
-        time("look up key", "", () -> largeShopper.lookUpKey(dear.key()), key -> key.state().equals("applied"));
-        time("close key", "", () -> largeShopper.closeKey("k" + System.nanoTime()), key -> key.state().equals("not_applied"));
+        time(
+                "look up key",
+                "",
+                () -> largeShopper.lookUpKey(dear.key()),
+                key -> key.state().equals("applied"));
+        time(
+                "close key",
+                "",
+                () -> largeShopper.closeKey("k" + System.nanoTime()),
+                key -> key.state().equals("not_applied"));
         time("set price", "", () -> largeMerchant.setPrice("other", 5), price -> price.price() == 5);
         TallowpayClient operator = client("operator:o");
         time("top-up", "", () -> operator.topUp("small", 5), topUp -> topUp.amount() == 5);
@@ -167,7 +198,9 @@ final class EndpointBenchmark {
                     micros.getValueAtPercentile(50) / 1e3,
                     micros.getValueAtPercentile(99) / 1e3,
                     count * 1e9 / (System.nanoTime() - start),
-                    IntStream.range(0, cpu.length).mapToObj(i -> (cpu[i] - cpuBefore[i]) / count / 1_000).toList(),
+                    IntStream.range(0, cpu.length)
+                            .mapToObj(i -> (cpu[i] - cpuBefore[i]) / count / 1_000)
+                            .toList(),
                     refusals.get());
         }
         rows.add(row);
@@ -203,8 +236,10 @@ final class EndpointBenchmark {
         Cluster cluster = running.control();
         return TIERS.stream()
                 .mapToLong(tier -> cluster.slots(tier).stream()
-                        .map(slot -> ProcessHandle.of(cluster.pid(slot).orElseThrow()).orElseThrow())
-                        .mapToLong(node -> node.info().totalCpuDuration().orElseThrow().toNanos())
+                        .map(slot -> ProcessHandle.of(cluster.pid(slot).orElseThrow())
+                                .orElseThrow())
+                        .mapToLong(node ->
+                                node.info().totalCpuDuration().orElseThrow().toNanos())
                         .sum())
                 .toArray();
     }
@@ -214,12 +249,18 @@ final class EndpointBenchmark {
     }
 
     private static Basket basket(String merchant, int lines) {
-        return new Basket(merchant, IntStream.range(0, lines).mapToObj(line -> new Item("sku-" + line, 1)).toList());
+        return new Basket(
+                merchant,
+                IntStream.range(0, lines)
+                        .mapToObj(line -> new Item("sku-" + line, 1))
+                        .toList());
     }
 
     /** Anywhere in the history. A cursor is a position, though only this benchmark may rely on that. */
     private static String cursor(long count, int page) {
-        return count == page ? FROM_START : Long.toString(ThreadLocalRandom.current().nextLong(count - page));
+        return count == page
+                ? FROM_START
+                : Long.toString(ThreadLocalRandom.current().nextLong(count - page));
     }
 
     private static boolean full(Orders page, int size) {

@@ -3,14 +3,10 @@ package dev.tallowpay.gateway.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
-import dev.tallowpay.domain.Event;
-import dev.tallowpay.domain.Events;
-import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.QuoteLine;
 import dev.tallowpay.domain.Response;
 import java.io.IOException;
-import java.time.Instant;
 
 /**
  * The JSON of successful answers. A write's body depends on nothing but the stored result, which is what makes a

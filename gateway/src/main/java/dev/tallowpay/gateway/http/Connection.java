@@ -19,6 +19,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Input that has waited this long may have filled the receive window. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The default budget. A caller refused sooner than this gets an appointment, which is worth the work. */
+    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final Connections all;
     private final Channel channel;
     private final InputAge age;
@@ -27,6 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean reading;
     private boolean lastBufferFull;
     private long readAt;
+    private int staleRequests;
 
     private int inProgress;
     private long activeIn;
@@ -96,6 +100,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return LinkWatch.Delivery.RETRANSMITTING;
         }
         return tcp.unacked() > 0 ? LinkWatch.Delivery.IN_FLIGHT : LinkWatch.Delivery.ACKNOWLEDGED;
+    }
+
+    /**
+     * Counts a new request, and drops the connection if that shows a deep backlog of expired ones. Most of their callers
+     * have gone, and refusing each would keep those who are still here waiting for seconds.
+     *
+     * @return whether the connection is gone
+     */
+    boolean shedStaleBacklog() {
+        staleRequests = readAt - age.arrivedAt() > STALE_NANOS ? staleRequests + 1 : 0;
+        if (staleRequests == HttpLimits.STALE_BACKLOG + 1) {
+            all.drop(this, Connections.Drop.STALE_BACKLOG);
+        }
+        return !channel.isActive();
     }
 
     /** Pushes back on a caller who sends faster than it is served, or does not read. */

@@ -24,6 +24,7 @@ final class Connections {
     enum Drop {
         IDLE,
         SLOW_READER,
+        STALE_BACKLOG,
         TOO_MANY_CONNECTIONS,
         TOO_MUCH_HELD
     }

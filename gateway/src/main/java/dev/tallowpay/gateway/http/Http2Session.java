@@ -124,6 +124,9 @@ final class Http2Session extends Http2EventAdapter implements Session {
         }
         lastStreamId = streamId;
         link.onRequest();
+        if (connection.shedStaleBacklog()) {
+            return;
+        }
         if (connection.inProgress() >= connection.all().limits().streams()) {
             throw Http2Exception.streamError(streamId, Http2Error.REFUSED_STREAM, "too many requests in progress");
         }

@@ -22,13 +22,13 @@ import java.math.BigInteger;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
-import net.jqwik.api.constraints.LongRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.CharRange;
+import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.NumericChars;
 import net.jqwik.api.constraints.StringLength;
 
@@ -119,7 +119,8 @@ class ParserPropertiesTest {
     void timesReadBackAsTheyWere(@ForAll List<@LongRange(max = 4_000_000_000_000L) Long> times) {
         Timestamps timestamps = new Timestamps();
         for (long time : times) {
-            assertThat(Instant.parse(new String(timestamps.format(time), UTF_8))).isEqualTo(Instant.ofEpochMilli(time));
+            assertThat(Instant.parse(new String(timestamps.format(time), UTF_8)))
+                    .isEqualTo(Instant.ofEpochMilli(time));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -150,6 +151,28 @@ class ArrivalTest {
             for (int i = 10; i < sentAt.length; i++) {
                 assertThat(arrivals.get("k" + i)).isBetween(sentAt[i - 10], System.nanoTime());
             }
+        }
+    }
+
+    @Test
+    void aDeepBacklogOfExpiredRequestsIsDroppedUnreadButAShallowOneIsAnswered() throws Exception {
+        try (Wire deep = warm(Protocol.HTTP_2, gateway.socket());
+                Wire shallow = warm(Protocol.HTTP_2, gateway.socket())) {
+            Runnable thaw = gateway.freeze();
+            for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
+                shallow.send(Call.checkout("shallow" + i));
+            }
+            for (int i = 0; i < 3 * HttpLimits.STALE_BACKLOG; i++) {
+                deep.send(Call.checkout("deep" + i));
+            }
+            Thread.sleep(2_100);
+            thaw.run();
+
+            deep.awaitClose();
+            for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
+                assertThat(shallow.read().status()).isEqualTo(201);
+            }
+            assertThat(gateway.onLoop(arrivals::size)).isEqualTo(2 * HttpLimits.STALE_BACKLOG);
         }
     }
 

@@ -52,6 +52,9 @@ final class JvmCommand {
     ProcessBuilder of(Slot slot, Launch launch) {
         TierPlan plan = topology.tier(slot.tier());
         List<String> words = new ArrayList<>(launch.prefix());
+        if (launch.detached()) {
+            words.addFirst("setsid");
+        }
         if (!plan.cpus().isEmpty()) {
             words.addAll(List.of(
                     "taskset", "-c", plan.cpus().stream().map(String::valueOf).collect(Collectors.joining(","))));

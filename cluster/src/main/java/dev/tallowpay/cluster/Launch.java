@@ -10,7 +10,17 @@ import java.util.Map;
  * @param mainClass a class whose {@code main} calls {@link dev.tallowpay.node.Launcher#run}
  * @param jvmFlags added after the standard ones, so that they win
  * @param prefix a command that is put before {@code java}; it must exec it, so that the pid stays the node's
+ * @param detached whether it gets a session of its own, and so hears nothing of the terminal's Ctrl-C or hang-up
  */
-public record Launch(String mainClass, List<String> jvmFlags, Map<String, String> environment, List<String> prefix) {
+public record Launch(
+        String mainClass,
+        List<String> jvmFlags,
+        Map<String, String> environment,
+        List<String> prefix,
+        boolean detached) {
     public static final Launch PRODUCTION = new Launch(Main.class.getName(), List.of(), Map.of(), List.of());
+
+    public Launch(String mainClass, List<String> jvmFlags, Map<String, String> environment, List<String> prefix) {
+        this(mainClass, jvmFlags, environment, prefix, true);
+    }
 }

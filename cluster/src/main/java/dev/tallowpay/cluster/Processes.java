@@ -42,8 +42,6 @@ final class Processes {
 
     /** Launches one process for these slots. Only the training run has more than one slot to a process. */
     Process launch(List<Slot> slots, ProcessBuilder command) {
-        // In a session of its own, a node hears nothing of the terminal's Ctrl-C or hang-up.
-        command.command().addFirst("setsid");
         command.directory(folder.dir().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -47,13 +47,17 @@ final class Stage implements AutoCloseable {
             environments.put(node.name(), shim.environmentFor(node, cluster, faults));
         }
         List<String> flags = new HarnessSettings(policy, clock, Files.createDirectories(part.nodes())).jvmOptions();
+        // Real devices have CPUs of their own, so the generator must not starve among hundreds of nodes. Linux
+        // may share CPU out by session first, and then niceness only counts within the generator's session.
+        boolean crowded = cluster.localSlots().size() > 2 * Runtime.getRuntime().availableProcessors();
         this.fleet = new Fleet(
                 cluster,
                 node -> new Launch(
                         HarnessSettings.MAIN_CLASS,
                         flags,
                         environments.getOrDefault(node.name(), Map.of()),
-                        List.of()));
+                        crowded ? List.of("nice", "-n", "10") : List.of(),
+                        !crowded));
     }
 
     static Path clusterDir(Part part) {

@@ -30,6 +30,9 @@ final class Lane {
     /** Requests that fall due within a tick leave in one write. Their latency includes the wait. */
     private static final long TICK_MICROS = 1_000;
 
+    /** Over all lanes and gateways. */
+    private static final int MAX_CONNECTIONS = 2_048;
+
     private static final HexFormat HEX = HexFormat.of();
 
     /** The moment at which the requests of one tick reached the kernel; 0 until they have. */
@@ -68,8 +71,10 @@ final class Lane {
         random = seeded(-1);
         mint = new TokenMint(world.target().tokenKey());
         nextRequestId = Names.firstRequestId(world.part(), index);
+        int maxConnections =
+                Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
         gateways = world.gateways().stream()
-                .map(address -> new Gateway(loop, world.dialer(), address))
+                .map(address -> new Gateway(loop, world.dialer(), address, maxConnections))
                 .toList();
         int firstShopper = 0;
         for (Population population : world.workload().populations()) {

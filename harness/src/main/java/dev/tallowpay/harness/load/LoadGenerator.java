@@ -130,9 +130,9 @@ public final class LoadGenerator implements AutoCloseable {
                 });
     }
 
-    /** Climbs from nothing to full volume in the first half of the time. */
+    /** Climbs from nothing to full volume in the first three quarters of the time. */
     private static LongToDoubleFunction climb(long from, long until) {
-        return at -> Math.min(1, 2.0 * (at - from + 1) / Math.max(1, until - from));
+        return at -> Math.min(1, (at - from + 1) / 0.75 / Math.max(1, until - from));
     }
 
     /**

@@ -19,7 +19,7 @@ final class Intake {
      */
     private static final long SPACING_PER_REQUEST_NANOS = 1_000_000;
 
-    private static final long MAX_SPACING_NANOS = 5_000_000;
+    private static final long MAX_SPACING_NANOS = 8_000_000;
 
     /** An entry that ends with the largest write must still fit into a message. */
     private static final int MAX_WRITE_BYTES = Messenger.MAX_BYTES / 2;

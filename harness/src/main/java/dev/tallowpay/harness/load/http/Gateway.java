@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * TCP's backoff, is replaced as soon as a new one can be made.
  */
 public final class Gateway {
+    /** Connections beyond the bound, kept for replacing quiet ones. It outlasts the usual timeout. */
+    private static final int REPLACEMENTS = 10;
+
     private static final int FIRST_DIAL_MILLIS = 1_000;
     private static final int REPLACEMENT_DIAL_MILLIS = 250;
 
@@ -27,6 +30,7 @@ public final class Gateway {
     private final EventLoop loop;
     private final Dialer dialer;
     private final Address address;
+    private final int maxConnections;
     private final Http1Pool http1;
     private final List<Http2Connection> connections = new ArrayList<>();
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
@@ -36,7 +40,9 @@ public final class Gateway {
     private long now = System.nanoTime();
     private long refusedAt = now - REFUSAL_HOLDS_NANOS;
 
-    public Gateway(EventLoop loop, Dialer dialer, Address address) {
+    /** {@code maxConnections} bounds the HTTP/2 connections, which would multiply while the gateway is slow. */
+    public Gateway(EventLoop loop, Dialer dialer, Address address, int maxConnections) {
+        this.maxConnections = maxConnections;
         this.loop = loop;
         this.dialer = dialer;
         this.address = address;
@@ -50,6 +56,8 @@ public final class Gateway {
             connection.send(exchange, now);
         } else if (now - refusedAt < REFUSAL_HOLDS_NANOS) {
             exchange.unreachable();
+        } else if (connections.size() >= maxConnections) {
+            overflow(exchange);
         } else {
             waiting.add(exchange);
             dial();
@@ -73,11 +81,14 @@ public final class Gateway {
             flushPings();
         }
         for (int i = connections.size() - 1; i >= 0; i--) {
-            if (!connections.get(i).flush(now)) {
+            Http2Connection connection = connections.get(i);
+            if (!connection.flush(now)) {
                 connections.remove(i);
+            } else if (!connection.equals(current)) {
+                connection.closeIfIdle(now);
             }
         }
-        if (current != null && current.quiet(now)) {
+        if (current != null && current.quiet(now) && connections.size() < maxConnections + REPLACEMENTS) {
             dial();
         }
     }
@@ -106,6 +117,22 @@ public final class Gateway {
         return null;
     }
 
+    /** With no more connections to be had, a request queues behind others for as long as HTTP/2 allows. */
+    private void overflow(Exchange exchange) {
+        for (Http2Connection connection : connections.reversed()) {
+            if (connection.canSend()) {
+                connection.send(exchange, now);
+                return;
+            }
+        }
+        vanish(exchange);
+    }
+
+    /** The request leaves and is never heard of again, like one that the network drops. */
+    private static void vanish(Exchange exchange) {
+        exchange.depart(() -> {});
+    }
+
     private void dial() {
         if (dialing || now - refusedAt < REFUSAL_HOLDS_NANOS) {
             return;
@@ -128,6 +155,9 @@ public final class Gateway {
                 connection.send(waiting.remove(), now);
             }
             connection.flush(now);
+            while (!waiting.isEmpty() && connections.size() >= maxConnections) {
+                overflow(waiting.remove());
+            }
             if (!waiting.isEmpty()) {
                 dial();
             }
@@ -142,7 +172,7 @@ public final class Gateway {
         waiting.clear();
         if (timedOut && current != null && current.open()) {
             // The network drops everything. On a connection of its own, each would have been sent and lost.
-            failed.forEach(exchange -> exchange.depart(() -> {}));
+            failed.forEach(Gateway::vanish);
         } else {
             failed.forEach(Exchange::unreachable);
         }

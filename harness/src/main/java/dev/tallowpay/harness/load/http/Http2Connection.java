@@ -25,7 +25,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     private static final System.Logger LOG = System.getLogger(Http2Connection.class.getName());
 
     private static final long QUIET_NANOS = 250_000_000;
-    private static final long DEAD_NANOS = 30_000_000_000L;
+    private static final long IDLE_NANOS = 2_000_000_000;
 
     /**
      * More than this, sent to a frozen gateway, might not fit its socket's buffer. The rest would wait on
@@ -53,6 +53,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     private int receivedBytes;
     private int unheardBytes;
     private long unheardSince;
+    private long lastSentAt;
 
     Http2Connection(URI url) {
         frames = new Http2Frames(url);
@@ -63,11 +64,19 @@ final class Http2Connection extends ByteToMessageDecoder {
         return channel != null && !leaving;
     }
 
+    boolean canSend() {
+        return open() && streams.size() < maxStreams && sendWindow >= MAX_BODY_BYTES;
+    }
+
     boolean hasRoom() {
-        return open()
-                && streams.size() < maxStreams
-                && sendWindow >= MAX_BODY_BYTES
-                && unheardBytes < MAX_UNHEARD_BYTES;
+        return canSend() && unheardBytes < MAX_UNHEARD_BYTES;
+    }
+
+    /** A connection that is quiet goes at once; one that works is kept a while, for the next burst. */
+    void closeIfIdle(long now) {
+        if (streams.isEmpty() && (quiet(now) || now - lastSentAt > IDLE_NANOS)) {
+            leaving = true;
+        }
     }
 
     /** Whether something was sent a while ago, and nothing at all has come back since. */
@@ -101,6 +110,7 @@ final class Http2Connection extends ByteToMessageDecoder {
             unheardSince = now;
         }
         unheardBytes += bytes;
+        lastSentAt = now;
     }
 
     /** Writes what has gathered, and returns whether the connection is still of use. */
@@ -114,7 +124,7 @@ final class Http2Connection extends ByteToMessageDecoder {
                     socket.alloc().directBuffer(out.readableBytes()).writeBytes(out), socket.voidPromise());
             out.clear();
         }
-        if (streams.isEmpty() && (leaving || (quiet(now) && now - unheardSince > DEAD_NANOS))) {
+        if (streams.isEmpty() && leaving) {
             socket.close();
         }
         return true;

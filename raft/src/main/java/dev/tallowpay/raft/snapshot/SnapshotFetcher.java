@@ -16,6 +16,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -77,10 +78,12 @@ public final class SnapshotFetcher implements AutoCloseable {
         try {
             try {
                 fetch(source);
-            } catch (IOException e) {
-                LOG.log(Level.WARNING, "Gave up a snapshot from replica {0}: {1}", source, e);
-                Thread.sleep(REST_AFTER_FAILURE);
+            } finally { // Half a snapshot may be what has filled the disk.
+                Folders.delete(folder);
             }
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "Gave up a snapshot from replica {0}: {1}", source, e);
+            LockSupport.parkNanos(REST_AFTER_FAILURE.toNanos());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -99,7 +102,6 @@ public final class SnapshotFetcher implements AutoCloseable {
         }
         Folders.sync(folder);
         installer.accept(folder, last.getIndex());
-        Folders.delete(folder);
     }
 
     /** Returns the file's last chunk. */

@@ -23,6 +23,7 @@ public final class Gateway {
 
     private static final int FIRST_DIAL_MILLIS = 1_000;
     private static final int REPLACEMENT_DIAL_MILLIS = 250;
+    private static final long DIAL_HANGS_NANOS = 20_000_000;
 
     /** A port that has just refused a connection would refuse the next device's too. */
     private static final long REFUSAL_HOLDS_NANOS = 20_000_000;
@@ -37,6 +38,7 @@ public final class Gateway {
     private List<Runnable> pings = new ArrayList<>();
     private @Nullable Http2Connection current;
     private boolean dialing;
+    private long dialedAt;
     private long now = System.nanoTime();
     private long refusedAt = now - REFUSAL_HOLDS_NANOS;
 
@@ -56,7 +58,7 @@ public final class Gateway {
             connection.send(exchange, now);
         } else if (now - refusedAt < REFUSAL_HOLDS_NANOS) {
             exchange.unreachable();
-        } else if (connections.size() >= maxConnections) {
+        } else if (connections.size() >= maxConnections || dialHangs()) {
             overflow(exchange);
         } else {
             waiting.add(exchange);
@@ -117,6 +119,11 @@ public final class Gateway {
         return null;
     }
 
+    /** Requests that waited for such a dial would all leave together when the network heals. */
+    private boolean dialHangs() {
+        return dialing && now - dialedAt > DIAL_HANGS_NANOS && current != null && current.open();
+    }
+
     /** With no more connections to be had, a request queues behind others for as long as HTTP/2 allows. */
     private void overflow(Exchange exchange) {
         for (Http2Connection connection : connections.reversed()) {
@@ -138,6 +145,7 @@ public final class Gateway {
             return;
         }
         dialing = true;
+        dialedAt = now;
         boolean replacing = current != null && current.open();
         Http2Connection connection = new Http2Connection(address.url());
         ChannelFuture dial =

@@ -46,9 +46,8 @@ final class DrillCommand implements Callable<Integer> {
         @Option(
                 names = "--start-at",
                 paramLabel = "TIME",
-                required = true,
-                description = "When the warm-up ends, such as 2030-01-31T12:00:00Z.")
-        private Instant startAt = Instant.EPOCH;
+                description = "When the warm-up ends, such as 2030-01-31T12:00:00Z. Default: the machines agree on it.")
+        private @Nullable Instant startAt;
 
         @Option(names = "--load-hosts", paramLabel = "H", split = ",", description = "Who sends load. Default: all.")
         private List<String> loadHosts = new ArrayList<>();

@@ -30,8 +30,13 @@ public record DrillOptions(
      *
      * @param dir an unused cluster folder with the topology and secrets, the same on every machine
      * @param loadHosts the hosts that share the load; empty for all
+     * @param startAt null to let the machines agree on it after the preload
      */
-    public record Machine(Path dir, String host, List<String> loadHosts, Instant startAt) {}
+    public record Machine(
+            Path dir,
+            String host,
+            List<String> loadHosts,
+            @Nullable Instant startAt) {}
 
     public DrillOptions withCapacity(double perSecond) {
         return new DrillOptions(scenario, out, topology, policy, seed, perSecond, machine);
@@ -48,7 +53,7 @@ public record DrillOptions(
             words.addAll(List.of("--capacity", Long.toString(Math.round(capacityPerS))));
         }
         if (machine != null) {
-            words.addAll(List.of("--dir", machine.dir().toString(), "--host", "HOST", "--start-at", "TIME"));
+            words.addAll(List.of("--dir", machine.dir().toString(), "--host", "HOST"));
             machine.loadHosts().forEach(host -> words.addAll(List.of("--load-hosts", host)));
         }
         return words.stream().map(DrillOptions::quoted).collect(Collectors.joining(" "));

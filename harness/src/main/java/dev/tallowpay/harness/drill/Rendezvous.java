@@ -1,18 +1,18 @@
 package dev.tallowpay.harness.drill;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallowpay.cluster.ApiClient;
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Keeps the machines of a drill in step, so that none audits while another still writes, or stops
@@ -21,7 +21,6 @@ import java.util.function.Consumer;
  */
 final class Rendezvous {
     private static final Duration POLL = Duration.ofMillis(500);
-    private static final Duration REQUEST_LIMIT = Duration.ofSeconds(3);
 
     /** Preloading and auditing can be slow, so the wait is long as long as the cluster answers. */
     private static final Duration WAIT_LIMIT = Duration.ofHours(2);
@@ -30,6 +29,8 @@ final class Rendezvous {
 
     /** Long enough for every other machine to have polled several times. */
     private static final Duration LINGER = Duration.ofSeconds(4);
+
+    private static final String NAME = "drill-rendezvous";
 
     private final Cluster cluster;
     private final Placing placing;
@@ -48,21 +49,25 @@ final class Rendezvous {
             return;
         }
         notes.accept("waiting until all machines have " + point);
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        if (cluster.topology().tls()) {
-            builder.sslContext(cluster.clientTls());
+        if (placing.sendsLoad()) {
+            awaitClosed(
+                    "POST /v1/keys/%s-%d/close".formatted(point, placing.part().index()));
         }
-        try (HttpClient http = builder.build()) {
-            if (placing.sendsLoad()) {
-                awaitClosed(
-                        http,
-                        "POST",
-                        "%s-%d/close".formatted(point, placing.part().index()));
-            }
-            for (int part = 0; part < placing.loadParts(); part++) {
-                awaitClosed(http, "GET", point + "-" + part);
-            }
+        for (int part = 0; part < placing.loadParts(); part++) {
+            awaitClosed("GET /v1/keys/%s-%d".formatted(point, part));
         }
+    }
+
+    /** Returns the same time on every machine: the first one posts its proposal as a price, and all read it. */
+    Instant agreeOn(Instant proposal) throws IOException, InterruptedException {
+        if (placing.part().index() == 0) {
+            String price = "{\"price\": %d}".formatted(proposal.getEpochSecond());
+            await("merchant", "PUT /v1/products/start", price, _ -> true, "Idempotency-Key", "start");
+        }
+        String basket = "{\"merchant\": \"%s\", \"items\": [{\"sku\": \"start\", \"quantity\": 1}]}".formatted(NAME);
+        return Instant.ofEpochSecond(await("shopper", "POST /v1/quotes", basket, _ -> true)
+                .path("total")
+                .asLong());
     }
 
     /** Returns when this machine's nodes are no longer needed. */
@@ -73,41 +78,42 @@ final class Rendezvous {
         }
     }
 
-    private void awaitClosed(HttpClient http, String method, String key) throws IOException, InterruptedException {
+    private void awaitClosed(String request) throws IOException, InterruptedException {
+        await("operator", request, "", key -> key.path("state").asText().equals("not_applied"));
+    }
+
+    /** Asks one gateway after another until an answer is the wanted one. */
+    private JsonNode await(String role, String request, String body, Predicate<JsonNode> wanted, String... headers)
+            throws IOException, InterruptedException {
+        List<Slot> gateways = cluster.slots(Tier.GATEWAY).stream()
+                .filter(slot -> !slot.spare())
+                .toList();
         Instant began = Instant.now();
         Instant answered = began;
         String trouble = "the key stayed open";
-        while (Instant.now().isBefore(began.plus(WAIT_LIMIT)) && Instant.now().isBefore(answered.plus(SILENCE_LIMIT))) {
-            try {
-                if (state(http, method, key).equals("not_applied")) {
-                    return;
+        try (ApiClient api = new ApiClient(cluster)) {
+            while (Instant.now().isBefore(began.plus(WAIT_LIMIT))
+                    && Instant.now().isBefore(answered.plus(SILENCE_LIMIT))) {
+                try {
+                    Slot gateway = gateways.get(turn++ % gateways.size());
+                    JsonNode answer = parse(api.send(gateway, role + ":" + NAME, request, body, headers));
+                    if (wanted.test(answer)) {
+                        return answer;
+                    }
+                    answered = Instant.now();
+                } catch (IOException e) {
+                    trouble = e.toString();
                 }
-                answered = Instant.now();
-            } catch (IOException e) {
-                trouble = e.toString();
+                Thread.sleep(POLL);
             }
-            Thread.sleep(POLL);
         }
-        throw new IOException("gave up waiting for the other machines at '%s': %s".formatted(key, trouble));
+        throw new IOException("gave up waiting for the other machines at '%s': %s".formatted(request, trouble));
     }
 
-    private String state(HttpClient http, String method, String key) throws IOException, InterruptedException {
-        List<URI> gateways = cluster.slots(Tier.GATEWAY).stream()
-                .filter(slot -> !slot.spare())
-                .map(slot -> slot.url())
-                .toList();
-        String token = new TokenMint(cluster.tokenKey())
-                .mint("operator:drill-rendezvous", Instant.now().plus(Duration.ofDays(1)));
-        HttpRequest request = HttpRequest.newBuilder(
-                        gateways.get(turn++ % gateways.size()).resolve("/v1/keys/" + key))
-                .method(method, HttpRequest.BodyPublishers.noBody())
-                .header("Authorization", "Bearer " + token)
-                .timeout(REQUEST_LIMIT)
-                .build();
-        HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    private static JsonNode parse(HttpResponse<String> response) throws IOException {
         if (response.statusCode() != 200) {
             throw new IOException("status " + response.statusCode());
         }
-        return Json.MAPPER.readTree(response.body()).path("state").asText();
+        return Json.MAPPER.readTree(response.body());
     }
 }

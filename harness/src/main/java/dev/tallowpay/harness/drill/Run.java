@@ -15,6 +15,7 @@ import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Run {
     /** A machine that is ready later than this before the start would join in late. */
     private static final Duration LEAST_SHARED_WARM_UP = Duration.ofSeconds(2);
+
+    /** Time for every machine to learn the start, on top of the warm-up. */
+    private static final Duration AGREEING = Duration.ofSeconds(5);
 
     private final Scenario scenario;
     private final DrillOptions options;
@@ -55,7 +59,7 @@ final class Run {
                     generator.preload();
                 }
                 others.meet("preloaded");
-                Json.write(placing.part().drillLog(), play(stage, generator));
+                Json.write(placing.part().drillLog(), play(stage, generator, others));
                 others.meet("ran");
                 if (generator != null) {
                     generator.audit();
@@ -79,10 +83,11 @@ final class Run {
                 network == null ? scenario.topology() : scenario.topology().withAddressPerNode(), options.out());
     }
 
-    private DrillLog play(Stage stage, @Nullable LoadGenerator generator) throws IOException, InterruptedException {
+    private DrillLog play(Stage stage, @Nullable LoadGenerator generator, Rendezvous others)
+            throws IOException, InterruptedException {
         Injector injector = new Injector(stage.fleet(), stage.shim(), stage.backups(), network);
         injector.prepare(scenario.faults());
-        Instant start = start();
+        Instant start = start(others);
         long zeroNanos = stage.clock().toMonotonic(HarnessClock.nanosAt(start));
         Consumer<String> note = text -> {
             String line = "%6.1f s  %s".formatted((System.nanoTime() - zeroNanos) / 1e9, text);
@@ -136,16 +141,22 @@ final class Run {
                 observed);
     }
 
-    private Instant start() throws IOException {
+    private Instant start(Rendezvous others) throws IOException, InterruptedException {
         DrillOptions.Machine machine = options.machine();
-        Instant start = machine == null ? Instant.now().plus(scenario.warmUp()).plusMillis(200) : machine.startAt();
+        Instant start = Instant.now().plus(scenario.warmUp()).plusMillis(200);
+        if (machine != null) {
+            start = machine.startAt() != null ? machine.startAt() : others.agreeOn(start.plus(AGREEING));
+        }
         Duration warmUp = Duration.between(Instant.now(), start);
         if (machine != null && warmUp.compareTo(LEAST_SHARED_WARM_UP) < 0) {
             throw new IOException(
-                    "the cluster was ready only at %s, too late for --start-at %s".formatted(Instant.now(), start));
+                    "the cluster was ready only at %s, too late to start at %s".formatted(Instant.now(), start));
         }
-        progress.accept("warming up for %d s, then running for %d s"
-                .formatted(warmUp.toSeconds(), scenario.duration().toSeconds()));
+        progress.accept("warming up for %d s, until %s, then running for %d s"
+                .formatted(
+                        warmUp.toSeconds(),
+                        start.truncatedTo(ChronoUnit.SECONDS),
+                        scenario.duration().toSeconds()));
         // The nodes count their work in buckets of 10 ms, which must not straddle the checker's.
         return Instant.ofEpochMilli(start.toEpochMilli() / 100 * 100);
     }

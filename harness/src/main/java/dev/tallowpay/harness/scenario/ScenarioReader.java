@@ -29,6 +29,8 @@ public final class ScenarioReader {
             "ledger-stall",
             "ledger-stall-10s",
             "ledger-stall-patient",
+            "compare-4s",
+            "compare-10s",
             "retail-stall",
             "peak",
             "peak-retail",

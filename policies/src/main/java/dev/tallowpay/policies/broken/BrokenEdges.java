@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ public final class BrokenEdges {
                                 : verdict));
     }
 
-    /** Breaks {@code recovery}: the breaker stays open long after the fault has gone. */
+    /** Breaks {@code recovery}: the breaker on payments stays open long after the fault has gone. */
     public static Edge withSlowBreaker(Edge sound, Clock clock) {
         return new SlowBreaker(sound, clock);
     }
@@ -48,6 +49,10 @@ public final class BrokenEdges {
 
         @Override
         public void submit(Attempt attempt, Consumer<Verdict> done) {
+            if (attempt.flow() != Flow.PAYMENT) {
+                sound.submit(attempt, done);
+                return;
+            }
             long now = clock.nanos();
             if (!closesAt.expiredAt(now)) {
                 done.accept(new Verdict(new Reply.Refused(Cause.STALLED), closesAt.remainingNanos(now), null));

@@ -2,6 +2,7 @@ package dev.tallowpay.policies;
 
 import dev.tallowpay.policies.record.HarnessClock;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,11 +17,16 @@ public record HarnessSettings(PolicyName policy, HarnessClock clock, Path record
     private static final String PREFIX = "tallowpay.harness.";
 
     public List<String> jvmOptions() {
-        return List.of(
+        List<String> options = new ArrayList<>(List.of(
                 option("policy", policy.label()),
                 option("clock-offset", clock.offsetNanos()),
                 option("machine", clock.machine()),
-                option("records", recordDir.toAbsolutePath()));
+                option("records", recordDir.toAbsolutePath())));
+        if (policy == PolicyName.NAIVE) {
+            // Heaps are sized for the product's short queues. A collapse should not be a mere lack of memory.
+            options.add("-Xmx2g");
+        }
+        return options;
     }
 
     static HarnessSettings fromSystemProperties() {

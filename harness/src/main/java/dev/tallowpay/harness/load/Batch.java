@@ -35,6 +35,7 @@ final class Batch {
     private final Iterator<Task> tasks;
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private double window = NARROWEST_WINDOW;
+    private boolean filling;
     private int running;
     private int setBack;
     private long narrowedAt = System.nanoTime();
@@ -85,10 +86,16 @@ final class Batch {
     }
 
     void fill() {
+        // With no gateway to connect to, a task fails as it starts, and asks for the next from inside this loop.
+        if (filling) {
+            return;
+        }
+        filling = true;
         while (running - setBack < window && setBack < MAX_SET_BACK && !finished.isDone() && tasks.hasNext()) {
             running++;
             tasks.next().start(this);
         }
+        filling = false;
         if (running == 0) {
             finished.complete(null);
         }

@@ -31,6 +31,7 @@ public final class ScenarioReader {
             "ledger-stall-patient",
             "compare-4s",
             "compare-10s",
+            "collapse",
             "retail-stall",
             "peak",
             "peak-retail",

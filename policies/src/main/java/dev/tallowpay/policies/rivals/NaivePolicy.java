@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * What three teams build when each makes its own layer reliable: device, gateway and pricing each try three
  * times, so one checkout can reach the ledger 27 times. Nothing is limited and no deadline is carried.
  */
-public final class NaivePolicy extends RivalPolicy {
+public final class NaivePolicy extends TimeoutPolicy {
     public static final int TRIES = 3;
     public static final Duration BACKOFF = Duration.ofMillis(100);
 
@@ -22,7 +22,7 @@ public final class NaivePolicy extends RivalPolicy {
 
     @Override
     Service guard(Node node, Flow flow, Service wire) {
-        Service once = new PerTryTimeout(node.loop(), TIMEOUT, wire);
+        Service once = timed(node.loop(), TIMEOUT, wire);
         if (node.self().tier() == Tier.LEDGER) {
             return once;
         }

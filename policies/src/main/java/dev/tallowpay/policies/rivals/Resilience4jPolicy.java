@@ -18,7 +18,7 @@ import java.util.function.Function;
  * Resilience4j around every call between tiers, in the order that its documentation gives: breaker, time
  * limit, bulkhead. Only devices retry. The library has no notion of a deadline, so none is carried.
  */
-public final class Resilience4jPolicy extends RivalPolicy {
+public final class Resilience4jPolicy extends TimeoutPolicy {
     private final CircuitBreakerConfig breakers;
     private final BulkheadConfig bulkheads;
     private final Function<Tier, Duration> timeoutAt;
@@ -52,8 +52,8 @@ public final class Resilience4jPolicy extends RivalPolicy {
     Service guard(Node node, Flow flow, Service wire) {
         Bulkhead bulkhead = Bulkhead.of(flow.label(), bulkheads);
         showLimit(node, flow, bulkheads::getMaxConcurrentCalls);
-        Service timed =
-                new PerTryTimeout(node.loop(), timeoutAt.apply(node.self().tier()), wire);
+        Service once =
+                timed(node.loop(), timeoutAt.apply(node.self().tier()), wire);
         CircuitBreaker breaker = CircuitBreaker.of(flow.label(), breakers);
         Exception failure = new Exception("no answer");
         return (call, done) -> {
@@ -68,7 +68,7 @@ public final class Resilience4jPolicy extends RivalPolicy {
                 return;
             }
             long start = node.loop().nanos();
-            timed.call(call, reply -> {
+            once.call(call, reply -> {
                 bulkhead.onComplete();
                 long took = node.loop().nanos() - start;
                 if (reply instanceof Reply.Answer) {

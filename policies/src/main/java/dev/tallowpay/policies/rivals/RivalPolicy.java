@@ -50,9 +50,9 @@ public abstract class RivalPolicy implements Policy {
         limits.computeIfAbsent(flow, _ -> new CopyOnWriteArrayList<>()).add(limit);
     }
 
-    /** Drops expired calls. A rival that carries no deadlines sends ones that are too far off to matter. */
+    /** Drops expired calls, and nothing else. */
     @Override
-    public final Service inbound(Node node, Service handler) {
+    public Service inbound(Node node, Service handler) {
         return (call, done) -> {
             long now = node.loop().nanos();
             if (call.context().deadline().expiredAt(now)) {

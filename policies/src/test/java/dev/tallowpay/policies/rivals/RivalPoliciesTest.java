@@ -15,6 +15,7 @@ import dev.tallowpay.rpc.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -28,17 +29,31 @@ class RivalPoliciesTest {
     private final List<Reply> replies = new ArrayList<>();
     private final Service wire = (call, done) -> {
         sent.add(call);
-        waiting.add(done);
+        Consumer<Reply> once = firstReplyTo(done);
+        waiting.add(once);
+        loop.after(Duration.ofNanos(call.context().deadline().remainingNanos(loop.nanos())), () -> once.accept(new Reply.Unknown(Cause.EXPIRED)));
     };
 
     @Test
-    void naiveTurnsOneAttemptIntoNineAtASilentLedgerAndCarriesNoDeadline() {
-        Service gateway = route(new NaivePolicy(), Tier.GATEWAY, route(new NaivePolicy(), Tier.PRICING, wire));
-        call(gateway, 1);
+    void naiveTurnsOneAttemptIntoNineAtASilentLedger() {
+        Service pricing = route(new NaivePolicy(), Tier.PRICING, wire);
+        call(route(new NaivePolicy(), Tier.GATEWAY, pricing), 1);
         loop.advance(Duration.ofSeconds(10));
 
-        assertThat(sent).hasSize(9).noneMatch(call -> call.context().deadline().expiredAt(loop.nanos()));
+        assertThat(sent).hasSize(9);
         assertThat(replies).singleElement().isInstanceOf(Reply.Unknown.class);
+    }
+
+    @Test
+    void onlyARivalWithDeadlinesDropsACallThatWaitedTooLong() {
+        Call stale = new Call(CallContext.of(Flow.PAYMENT, new Deadline(-1), Trace.NONE), 0, new byte[0]);
+        FakeNode ledger = new FakeNode(Tier.LEDGER, loop);
+
+        NetflixPolicy.aimd().inbound(ledger, wire).call(stale, replies::add);
+        assertThat(replies).containsExactly(new Reply.Refused(Cause.EXPIRED));
+
+        new NaivePolicy().inbound(ledger, wire).call(stale, replies::add);
+        assertThat(sent).hasSize(1);
     }
 
     @Test
@@ -77,6 +92,15 @@ class RivalPoliciesTest {
 
         assertThat(sent).hasSize(initialLimit + 2);
         assertThat(sent.getFirst().context().deadline()).isEqualTo(Deadline.after(Duration.ofSeconds(2), loop));
+    }
+
+    private static Consumer<Reply> firstReplyTo(Consumer<Reply> done) {
+        AtomicBoolean ended = new AtomicBoolean();
+        return reply -> {
+            if (!ended.getAndSet(true)) {
+                done.accept(reply);
+            }
+        };
     }
 
     private Service route(Policy policy, Tier from, Service next) {

@@ -52,8 +52,7 @@ public final class Resilience4jPolicy extends TimeoutPolicy {
     Service guard(Node node, Flow flow, Service wire) {
         Bulkhead bulkhead = Bulkhead.of(flow.label(), bulkheads);
         showLimit(node, flow, bulkheads::getMaxConcurrentCalls);
-        Service once =
-                timed(node.loop(), timeoutAt.apply(node.self().tier()), wire);
+        Service once = timed(node.loop(), timeoutAt.apply(node.self().tier()), wire);
         CircuitBreaker breaker = CircuitBreaker.of(flow.label(), breakers);
         Exception failure = new Exception("no answer");
         return (call, done) -> {

@@ -31,7 +31,9 @@ class RivalPoliciesTest {
         sent.add(call);
         Consumer<Reply> once = firstReplyTo(done);
         waiting.add(once);
-        loop.after(Duration.ofNanos(call.context().deadline().remainingNanos(loop.nanos())), () -> once.accept(new Reply.Unknown(Cause.EXPIRED)));
+        loop.after(
+                Duration.ofNanos(call.context().deadline().remainingNanos(loop.nanos())),
+                () -> once.accept(new Reply.Unknown(Cause.EXPIRED)));
     };
 
     @Test

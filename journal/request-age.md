@@ -47,7 +47,19 @@ them all, which took 2 s: recovery 2.3 s, and 1.7 s at p99 for a refusal, becaus
 the socket. Skipping the token and the body could save only half (see [http-edge.md](http-edge.md)), and HPACK's shared table
 means that no frame can be skipped.
 
-Now a connection is reset after 64 requests that have waited over 2 s. Its callers see silence and spread their return, which is
-what the refusal would have told them to do. They lose a definite `refused`, and most had already timed out. A device's own
-connection never has that many, and is always answered. Shorter pauses are still refused one by one, since those callers get
-appointments; at high rates such refusals can take longer than 100 ms.
+So the gateway resets such connections. Their callers see silence and spread their return, which is what the refusal would have
+told them to do. They lose a definite `refused`, and most had already timed out. One of four gateways frozen for 10 s, at 1,400
+checkouts/s and 30 s of patience, one run each on a busy machine:
+
+| Requests that waited over 2 s | Refusal p99 | Checkouts of those 10 s that finished |
+|---|---|---|
+| All refused | 374 ms | 97.0% |
+| A connection is reset after 64 of its own | 351 ms | 97.2% |
+| **After 64 in the whole gateway, any connection with more than one is reset** | 7 ms | 99.4% |
+
+The limit for each connection missed, because the kernel goes on accepting connections for a frozen process and the load generator
+had spread its backlog over dozens. More checkouts finish too: a gateway that wakes cannot know that it was the only one, and books
+returns over 75 s, while its callers' surveys do know.
+
+A lone request, as on a device's own connection, is always answered, and so is HTTP/1.1. Pauses under 2 s are still refused one by
+one, since those callers get appointments. In both cases a refusal can take longer than 100 ms at high rates.

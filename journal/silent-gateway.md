@@ -51,6 +51,7 @@ land on three gateways, not four, and came to 14% of those gateways' own traffic
 rule now divides by the gateways that replied. It gives 25 s when one of four or more is silent, and nothing for one of two,
 where the first rule finished 74% in the model but would have loaded the survivor with 20% retries.
 
+Resetting a woken gateway's backlog (see [request-age.md](request-age.md)) later raised the last row to 99.4%, at 1.146.
 With all four frozen, spreading alone came to 1.168.
 
 ## Connecting

@@ -30,7 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean reading;
     private boolean lastBufferFull;
     private long readAt;
-    private int staleRequests;
+    private boolean hadStale;
 
     private int inProgress;
     private long activeIn;
@@ -109,10 +109,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
      * @return whether the connection is gone
      */
     boolean shedStaleBacklog() {
-        staleRequests = readAt - age.arrivedAt() > STALE_NANOS ? staleRequests + 1 : 0;
-        if (staleRequests == HttpLimits.STALE_BACKLOG + 1) {
+        if (readAt - age.arrivedAt() <= STALE_NANOS) {
+            hadStale = false;
+            return false;
+        }
+        // A lone request costs no more to refuse than its connection does to close.
+        if (all.countStale() > HttpLimits.STALE_BACKLOG && hadStale && channel.isActive()) {
             all.drop(this, Connections.Drop.STALE_BACKLOG);
         }
+        hadStale = true;
         return !channel.isActive();
     }
 

@@ -47,6 +47,8 @@ final class Connections {
     private final Runnable flushAll = this::flushAll;
     private long sweep;
     private long heldBytes;
+    private int staleRequests;
+    private long lastStaleIn;
     private AsciiString date = formatDate();
     private boolean closing;
     private @Nullable Runnable whenEmpty;
@@ -108,6 +110,15 @@ final class Connections {
         count(cause);
         connection.abort();
         remove(connection);
+    }
+
+    /** Counts a request that has waited through a long pause, and returns how many the latest pause has left. */
+    int countStale() {
+        if (sweep - lastStaleIn > 1) {
+            staleRequests = 0;
+        }
+        lastStaleIn = sweep;
+        return ++staleRequests;
     }
 
     void hold(long bytes) {

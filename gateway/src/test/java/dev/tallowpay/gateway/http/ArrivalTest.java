@@ -155,24 +155,43 @@ class ArrivalTest {
     }
 
     @Test
-    void aDeepBacklogOfExpiredRequestsIsDroppedUnreadButAShallowOneIsAnswered() throws Exception {
-        try (Wire deep = warm(Protocol.HTTP_2, gateway.socket());
-                Wire shallow = warm(Protocol.HTTP_2, gateway.socket())) {
+    void aShallowBacklogOfExpiredRequestsIsAnswered() throws Exception {
+        try (Wire wire = warm(Protocol.HTTP_2, gateway.socket())) {
             Runnable thaw = gateway.freeze();
             for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
-                shallow.send(Call.checkout("shallow" + i));
-            }
-            for (int i = 0; i < 3 * HttpLimits.STALE_BACKLOG; i++) {
-                deep.send(Call.checkout("deep" + i));
+                wire.send(Call.checkout("k" + i));
             }
             Thread.sleep(2_100);
             thaw.run();
 
-            deep.awaitClose();
             for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
-                assertThat(shallow.read().status()).isEqualTo(201);
+                assertThat(wire.read().status()).isEqualTo(201);
             }
-            assertThat(gateway.onLoop(arrivals::size)).isEqualTo(2 * HttpLimits.STALE_BACKLOG);
+        }
+    }
+
+    @Test
+    void aDeepBacklogIsDroppedUnreadHoweverItIsSpreadButALoneRequestIsAnswered() throws Exception {
+        int connections = 20;
+        Runnable thaw = gateway.freeze();
+        List<Wire> crowd = new ArrayList<>();
+        for (int i = 0; i < connections; i++) {
+            crowd.add(Protocol.HTTP_2.over(gateway.socket()));
+            for (int request = 0; request < HttpLimits.STALE_BACKLOG; request++) {
+                crowd.getLast().send(Call.checkout(i + "-" + request));
+            }
+        }
+        try (Wire lone = Protocol.HTTP_2.over(gateway.socket())) {
+            lone.send(Call.checkout("lone"));
+            Thread.sleep(2_100);
+            thaw.run();
+
+            assertThat(lone.read().status()).isEqualTo(201);
+            letTurnsPass();
+            assertThat(arrivals.size()).isLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + connections + 1);
+        }
+        for (Wire wire : crowd) {
+            wire.close();
         }
     }
 

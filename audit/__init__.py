@@ -1,0 +1,1 @@
+"""An audit of Tallowpay that knows only its documents, its API and its processes."""

@@ -1,0 +1,65 @@
+"""Goodput comes back in time, and until then refusals are quick."""
+
+from audit.checks.finding import Finding, percentile
+from audit.checks.history import History, PlayedRound
+from audit.goodput import ALL, CHECKOUTS, RECOVERY_LIMIT_S
+from audit.record import BUSY_STATUSES, Attempt
+
+REFUSAL_P99_LIMIT_S = 0.1
+# A p99 of fewer refusals is just their maximum.
+LEAST_REFUSALS = 100
+# The load asks for some things that are rightly refused, such as a key with another body.
+LEAST_WARM_SHARE = 0.95
+
+
+def recovery(history: History) -> list[Finding]:
+    back = Finding("recovery within 15 s", "rounds")
+    quick = Finding("recovery: refusal p99 at most 100 ms", "rounds")
+    warm = min(history.goodput.baseline(traffic) for traffic in (ALL, CHECKOUTS))
+    if warm < LEAST_WARM_SHARE:
+        back.doubts.append(f"only {warm:.1%} of answers were good before the first fault")
+    for played in history.rounds:
+        took_s = played.recovery_s
+        in_time = took_s is not None and took_s <= RECOVERY_LIMIT_S
+        starved = history.starved(played.end, played.end + RECOVERY_LIMIT_S)
+        back.require(in_time, f"{played}", _shares(history, played), starved=starved)
+        latencies = refusal_latencies(history, played)
+        if len(latencies) >= LEAST_REFUSALS:
+            p99_s = percentile(latencies, 0.99)
+            starved = history.starved(played.start, _recovered(played))
+            what = f"{played.name}: {p99_s * 1000:.0f} ms over {len(latencies)} refusals"
+            quick.require(p99_s <= REFUSAL_P99_LIMIT_S, what, starved=starved)
+    return [back, quick]
+
+
+def _recovered(played: PlayedRound) -> float:
+    return played.end + (RECOVERY_LIMIT_S if played.recovery_s is None else played.recovery_s)
+
+
+def _shares(history: History, played: PlayedRound) -> str:
+    first = int(played.end * 10)
+    shares = (history.goodput.share(ALL, step) for step in range(first, first + 250, 10))
+    return "good share in each second: " + " ".join(f"{share:.2f}" for share in shares)
+
+
+def refusal_latencies(history: History, played: PlayedRound) -> list[float]:
+    return [
+        attempt.ended - attempt.sent - _out_of_reach_s(history, attempt)
+        for call in history.between(played.start - 15, _recovered(played))
+        for attempt in call.attempts
+        if played.start <= attempt.sent <= _recovered(played) and _is_refusal(attempt)
+    ]
+
+
+def _is_refusal(attempt: Attempt) -> bool:
+    if attempt.outcome:
+        return attempt.outcome == "refused" and attempt.status in BUSY_STATUSES
+    return attempt.status in (429, 503)
+
+
+def _out_of_reach_s(history: History, attempt: Attempt) -> float:
+    met = [f for f in history.faults if attempt.gateway in f.nodes]
+    met = [f for f in met if f.start < attempt.ended and attempt.sent < f.end]
+    # After a cut, it is TCP that decides when the request arrives.
+    ends = [attempt.ended if f.kind == "cut from clients" else f.end for f in met]
+    return sum(min(end, attempt.ended) - max(f.start, attempt.sent) for f, end in zip(met, ends))

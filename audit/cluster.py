@@ -1,0 +1,124 @@
+"""A cluster, as far as cluster.json, the admin ports and the documented commands show it."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Void(Exception):
+    """The audit could not do what it set out to, so the run proves nothing."""
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    tier: str
+    admin_url: str
+    url: str
+    group: int | None
+    data_dir: Path
+
+    def admin(self, path: str, timeout_s: float = 1.0) -> str | None:
+        """The page, or None if the node does not answer 200."""
+        try:
+            with _DIRECT.open(self.admin_url + path, timeout=timeout_s) as response:
+                return bytes(response.read()).decode()
+        except OSError:
+            return None
+
+    def metric(self, name: str) -> float | None:
+        for line in (self.admin("/metrics") or "").splitlines():
+            if line.startswith(name + " "):
+                return float(line.split()[1])
+        return None
+
+
+def port_of(url: str) -> int:
+    return int(url.rsplit(":", 1)[1])
+
+
+def shell(*command: str | Path, stdin: str = "") -> str:
+    done = subprocess.run(command, input=stdin, capture_output=True, text=True)
+    if done.returncode:
+        raise Void(f"{' '.join(map(str, command))}: {done.stdout}{done.stderr}")
+    return done.stdout
+
+
+class Cluster:
+    def __init__(self, tree: Path, folder: Path, topology: Path) -> None:
+        self._launcher = tree / "tallowpay"
+        self.folder = folder
+        self.nodes: list[Node] = []
+        self._pids: dict[str, int] = {}
+        self.command("init", "--topology", str(topology))
+
+    def command(self, name: str, *arguments: str) -> None:
+        shell(self._launcher, name, "--dir", self.folder, *arguments)
+
+    def up(self) -> None:
+        self.command("up")
+        self._read()
+
+    def start(self, nodes: list[Node]) -> None:
+        self.command("start", *(node.name for node in nodes))
+        self._read()
+
+    def _read(self) -> None:
+        listing = json.loads((self.folder / "cluster.json").read_text())
+        self.token_key = (self.folder / listing["token_key_file"]).read_bytes()
+        self._pids = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
+        self.nodes = [
+            Node(
+                n["name"],
+                n["tier"],
+                n["admin_url"],
+                n.get("url", ""),
+                n.get("group"),
+                self.folder / n.get("data_dir", ""),
+            )
+            for n in listing["nodes"]
+        ]
+
+    def tier(self, tier: str) -> list[Node]:
+        return [node for node in self.nodes if node.tier == tier]
+
+    def group(self, group: int) -> list[Node]:
+        return [node for node in self.nodes if node.group == group]
+
+    def leader(self, group: int) -> Node:
+        for _ in range(50):
+            for node in self.group(group):
+                if node.metric("tallowpay_store_leader"):
+                    return node
+            time.sleep(0.2)
+        raise Void(f"store group {group} has no leader")
+
+    def pid(self, node: Node) -> int:
+        return self._pids[node.name]
+
+    def running(self, node: Node) -> bool:
+        """A process has let go of its files only once all of its threads are gone."""
+        process = Path(f"/proc/{self._pids.get(node.name)}")
+        try:
+            zombie = "\nState:\tZ" in (process / "status").read_text()
+            return not zombie or len(os.listdir(process / "task")) > 1
+        except OSError:
+            return False
+
+    def signal(self, nodes: list[Node], number: signal.Signals) -> None:
+        for node in nodes:
+            with suppress(ProcessLookupError):
+                os.kill(self.pid(node), number)
+
+    def kill(self, nodes: list[Node]) -> None:
+        self.signal([node for node in nodes if self.running(node)], signal.SIGKILL)
+        while any(map(self.running, nodes)):
+            time.sleep(0.01)

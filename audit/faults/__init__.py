@@ -1,0 +1,1 @@
+"""What is done to the cluster while it is under load."""

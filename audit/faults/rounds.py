@@ -1,0 +1,134 @@
+"""The rounds of faults. After each the cluster is left alone until it has recovered."""
+
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from audit.cluster import Node
+from audit.faults.stage import Stage
+
+STATELESS = ("gateway", "pricing", "ledger")
+
+
+def ledger_stall(stage: Stage) -> None:
+    stage.freeze_tier("ledger", 4)
+
+
+def store_stall(stage: Stage) -> None:
+    stage.freeze_tier("store", 10)
+
+
+def front_stalls(stage: Stage) -> None:
+    stage.freeze_tier("pricing", 3)
+    stage.freeze_tier("gateway", 3)
+
+
+def _one_of_each(stage: Stage, group: int) -> list[Node]:
+    return [*map(stage.any, STATELESS), stage.cluster.leader(group)]
+
+
+def single_nodes(stage: Stage) -> None:
+    stage.freeze(_one_of_each(stage, 0), 3)
+    stage.crash(_one_of_each(stage, 1), 1)
+
+
+def partitions(stage: Stage) -> None:
+    island = [stage.any("pricing"), stage.any("ledger"), stage.cluster.leader(0)]
+    with stage.fault("cut", island), stage.network.cut(island, stage.others(island)):
+        time.sleep(4)
+    gateway = stage.any("gateway")
+    with stage.fault("cut from clients", [gateway]), stage.network.cut_clients(gateway):
+        time.sleep(3)
+
+
+def tier_crashes(stage: Stage) -> None:
+    for tier in stage.random.sample(STATELESS, len(STATELESS)):
+        stage.crash(stage.cluster.tier(tier), 0.5)
+
+
+def kill_all(stage: Stage) -> None:
+    stage.crash(stage.cluster.nodes, 0)
+
+
+def power_loss(stage: Stage) -> None:
+    stores = stage.cluster.tier("store")
+    with stage.fault("power loss", stores):
+        stage.cluster.signal(stores, signal.SIGSTOP)
+        for disk in stage.disks:
+            disk.cut_power()
+        stage.cluster.kill(stores)
+        for disk in stage.disks:
+            disk.restore_power()
+        stage.cluster.start(stores)
+
+
+def lost_disks(stage: Stage) -> None:
+    """In each group: stop C, write on A and B, kill both, damage B, and bring A back last.
+
+    B and C are then a majority that lacks acknowledged writes. One group's B gets an empty
+    disk, and the other's an old one.
+    """
+    groups = [
+        stage.random.sample(stage.cluster.group(g), 3) for g in stage.random.sample((0, 1), 2)
+    ]
+    a, b, c = ([group[role] for group in groups] for role in range(3))
+    backups = [None, stage.back_up(b[1])]
+    with stage.fault("lost disks", a + b + c):
+        stage.cluster.kill(c)
+        time.sleep(2.5)
+        stage.cluster.kill(a + b)
+        for node, backup in zip(b, backups):
+            stage.replace_disk(node, backup)
+        stage.cluster.start(b + c)
+        time.sleep(4)
+        stage.cluster.start(a)
+
+
+def replaced_disks(stage: Stage) -> None:
+    """Each group's leader returns with an empty or an old disk; then nodes are restarted gently."""
+    leaders = [stage.cluster.leader(group) for group in stage.random.sample((0, 1), 2)]
+    backups = [None, stage.back_up(leaders[1])]
+    time.sleep(1)
+    with stage.down("replaced disks", leaders):
+        for node, backup in zip(leaders, backups):
+            stage.replace_disk(node, backup)
+    for node in leaders:
+        stage.await_caught_up(node)
+    nodes = _one_of_each(stage, 0)
+    with stage.fault("stop and start", nodes):
+        stage.cluster.command("stop", *(node.name for node in nodes))
+        stage.cluster.start(nodes)
+
+
+def stale_prices(stage: Stage) -> None:
+    """One pricing node hears of no change for over 30 s, and is then the only one left."""
+    loner = stage.any("pricing")
+    with stage.fault("cut from the store", [loner]):
+        with stage.network.cut([loner], stage.cluster.tier("store")):
+            time.sleep(32)
+            stage.freeze([n for n in stage.cluster.tier("pricing") if n != loner], 2)
+
+
+@dataclass(frozen=True)
+class Round:
+    play: Callable[[Stage], None]
+    needs: str = ""
+
+
+ROUNDS = {
+    round.play.__name__.replace("_", "-"): round
+    for round in (
+        Round(ledger_stall),
+        Round(store_stall),
+        Round(front_stalls),
+        Round(single_nodes),
+        Round(partitions, needs="network"),
+        Round(stale_prices, needs="network"),
+        Round(tier_crashes),
+        Round(kill_all),
+        Round(power_loss, needs="disks"),
+        Round(replaced_disks),
+        Round(lost_disks),
+    )
+}

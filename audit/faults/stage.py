@@ -1,0 +1,90 @@
+"""The single steps of which rounds are made, and the log of when each was in force."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit.cluster import Cluster, Node, Void
+from audit.faults.disks import Disk
+from audit.faults.network import Network
+from audit.record import Clock, Fault
+
+
+class Stage:
+    def __init__(
+        self, cluster: Cluster, network: Network | None, disks: list[Disk], clock: Clock, seed: int
+    ) -> None:
+        self.cluster = cluster
+        self.disks = disks
+        self.random = random.Random(f"{seed} faults")
+        self.round = ""
+        self.log: list[Fault] = []
+        self._network = network
+        self._clock = clock
+
+    @property
+    def network(self) -> Network:
+        assert self._network, "rounds that cut links are skipped without a network"
+        return self._network
+
+    def any(self, tier: str) -> Node:
+        return self.random.choice(self.cluster.tier(tier))
+
+    def others(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in self.cluster.nodes if node not in nodes]
+
+    @contextmanager
+    def fault(self, kind: str, nodes: list[Node]) -> Iterator[None]:
+        start = self._clock.now()
+        yield
+        self.log.append(Fault(self.round, kind, [n.name for n in nodes], start, self._clock.now()))
+
+    def freeze_tier(self, tier: str, seconds: float) -> None:
+        self.freeze(self.cluster.tier(tier), seconds, f"freeze {tier}")
+
+    def freeze(self, nodes: list[Node], seconds: float, kind: str = "freeze") -> None:
+        # Logged from after the stop until before the thaw: the nodes were frozen throughout.
+        self.cluster.signal(nodes, signal.SIGSTOP)
+        with self.fault(kind, nodes):
+            time.sleep(seconds)
+        self.cluster.signal(nodes, signal.SIGCONT)
+
+    @contextmanager
+    def down(self, kind: str, nodes: list[Node]) -> Iterator[None]:
+        with self.fault(kind, nodes):
+            self.cluster.kill(nodes)
+            yield
+            self.cluster.start(nodes)
+
+    def crash(self, nodes: list[Node], seconds: float) -> None:
+        with self.down("crash", nodes):
+            time.sleep(seconds)
+
+    def back_up(self, node: Node) -> Path:
+        """A copy of the node's folder as a crash would leave it."""
+        copy = self.cluster.folder.parent / f"old-{node.name}"
+        self.cluster.signal([node], signal.SIGSTOP)
+        with self.fault("backup", [node]):
+            time.sleep(0.05)
+            shutil.copytree(node.data_dir, copy)
+        self.cluster.signal([node], signal.SIGCONT)
+        return copy
+
+    def replace_disk(self, node: Node, backup: Path | None) -> None:
+        folder = node.data_dir.resolve()
+        shutil.rmtree(folder)
+        if backup:
+            shutil.move(backup, folder)
+        else:
+            folder.mkdir()
+
+    def await_caught_up(self, node: Node) -> None:
+        give_up = self._clock.now() + 30
+        while node.metric("tallowpay_store_rejoining") != 0:
+            if self._clock.now() > give_up:
+                raise Void(f"{node.name} has not caught up in 30 s")
+            time.sleep(0.2)

@@ -21,7 +21,7 @@ record Chart(
         Axis axis,
         String suffix,
         @Nullable Double limit) {
-    private static final int MAX_POINTS = 400;
+    private static final int MAX_POINTS = 180;
     private static final int GRID_INTERVALS = 4;
     private static final int TIME_INTERVALS = 8;
     private static final int MAX_LABELLED_FAULTS = 2;

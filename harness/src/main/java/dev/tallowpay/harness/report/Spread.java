@@ -9,6 +9,9 @@ import java.util.stream.IntStream;
 
 /** How evenly a run's calls fell on the nodes of each tier: one bar for each node, busiest first. */
 final class Spread {
+    /** Keeps a small tier's bars narrow. */
+    private static final int MIN_SLOTS = 12;
+
     private Spread() {}
 
     static Html of(Map<String, Long> handledByNode) {
@@ -43,6 +46,6 @@ final class Spread {
         return Html.of(
                 "<figure><figcaption><b>%s</b> <span>busiest %s the mean</span></figcaption>"
                         + "<svg class='bars %s' viewBox='0 0 %s 100' preserveAspectRatio='none'>%s</svg></figure>",
-                tier.label(), Text.ratio(most / mean), tier.label(), nodes.size(), bars);
+                tier.label(), Text.ratio(most / mean), tier.label(), Math.max(MIN_SLOTS, nodes.size()), bars);
     }
 }

@@ -23,6 +23,11 @@ final class DemoCommand implements Callable<Integer> {
     /** Below this, the 15 processes of {@code small} would mostly wait for each other. */
     private static final int CORES_FOR_SMALL = 12;
 
+    /** A cautious guess: measuring capacity would take as long as a drill. */
+    private static final double CAPACITY_PER_CORE = 1_000;
+
+    private static final int MOST_CORES_USED = 32;
+
     @Option(names = "--out", paramLabel = "O", description = "The folder for the reports. Default: demo-report.")
     private Path out = Path.of("demo-report");
 
@@ -32,14 +37,15 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         int cores = Runtime.getRuntime().availableProcessors();
         String topology = cores >= CORES_FOR_SMALL ? "small" : "tiny";
+        double capacityPerS = CAPACITY_PER_CORE * Math.min(cores, MOST_CORES_USED);
         System.err.printf("""
-                This starts the '%s' cluster on your %d cores and measures its capacity. Then it freezes
-                every ledger node for 4 s under load, once with Tallowpay's overload control and once with
-                naive retries. It takes about three minutes.
+                This starts the '%s' cluster on your %d cores and freezes every ledger node for
+                4 s under load: once with Tallowpay's overload control, and once with naive
+                retries. It takes under three minutes.
 
                 """, topology, cores);
         Comparison comparison = Comparison.run(
-                new DrillOptions("ledger-stall", out, topology, PolicyName.COORDINATED, 1, null, null),
+                new DrillOptions("demo", out, topology, PolicyName.COORDINATED, 1, capacityPerS, null),
                 List.of(PolicyName.COORDINATED, PolicyName.NAIVE),
                 this::progress);
         List<Report> runs = comparison.runs();

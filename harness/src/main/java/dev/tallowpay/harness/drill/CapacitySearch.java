@@ -37,19 +37,7 @@ final class CapacitySearch {
 
     /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
     Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
-        double high = FIRST_RATE;
-        while (holds(high, tries + 1)) {
-            high *= CLIMB;
-        }
-        double low = high / CLIMB;
-        while (high / low > PRECISION) {
-            double middle = Math.sqrt(low * high);
-            if (holds(middle, tries)) {
-                low = middle;
-            } else {
-                high = middle;
-            }
-        }
+        double low = highestHeld(FIRST_RATE);
         // Each retreat is longer than the last, so that a hopeless search ends soon.
         for (double retreat = RETREAT; low >= LOWEST_RATE; retreat *= Math.sqrt(RETREAT)) {
             Trial trial = trials.run(low, confirmation);
@@ -59,6 +47,26 @@ final class CapacitySearch {
             low *= retreat;
         }
         return Optional.empty();
+    }
+
+    private double highestHeld(double from) throws IOException, InterruptedException {
+        double ceiling = from;
+        while (holds(ceiling, tries + 1)) {
+            ceiling *= CLIMB;
+        }
+        double high = ceiling;
+        double low = high / CLIMB;
+        while (high / low > PRECISION) {
+            double middle = Math.sqrt(low * high);
+            if (holds(middle, tries)) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        // A ceiling that was tried first, or is the only rate that failed, may have met nodes that were still cold.
+        boolean doubtful = ceiling == FIRST_RATE || high == ceiling;
+        return doubtful && holds(ceiling, tries) ? highestHeld(ceiling * CLIMB) : low;
     }
 
     private boolean holds(double perSecond, int times) throws IOException, InterruptedException {

@@ -25,12 +25,12 @@ public final class TerminalCharts {
 
     public String sideBySide(Report left, Report right) {
         List<Report> runs = List.of(left, right);
-        return panel("Good answers per second", "", runs, TerminalCharts::goodput)
+        return panel("Good answers per second", runs, TerminalCharts::goodput, Charts::goodput)
                 + panel(
-                        "Attempts per organic request, at the busiest tier (limit 1.2x)",
-                        "x",
+                        "Attempts per request at the busiest tier (the limit is 1.2x)",
                         runs,
-                        TerminalCharts::load);
+                        TerminalCharts::load,
+                        Charts::amplification);
     }
 
     private static double[] goodput(Report run) {
@@ -46,14 +46,16 @@ public final class TerminalCharts {
         return worst;
     }
 
-    private String panel(String title, String suffix, List<Report> runs, Function<Report, double[]> series) {
+    private String panel(
+            String title, List<Report> runs, Function<Report, double[]> series, Function<Report, Chart> kind) {
         List<double[]> values = runs.stream().map(series).toList();
-        double top = values.stream().flatMapToDouble(Arrays::stream).max().orElse(0);
+        Chart scale = Charts.onOneScale(runs, kind).getFirst();
+        double top = scale.axis().top();
         List<String> lines = new ArrayList<>(List.of(title));
         lines.add(line("", runs.stream().map(Report::policy).toList()));
         for (int row = ROWS - 1; row >= 0; row--) {
             int level = row;
-            String label = row == ROWS - 1 ? Text.brief(top) + suffix : row == 0 ? "0" : "";
+            String label = row == ROWS - 1 ? Text.brief(top) + scale.suffix() : row == 0 ? "0" : "";
             lines.add(line(
                     label,
                     values.stream().map(points -> bars(points, top, level)).toList()));

@@ -32,6 +32,7 @@ public final class ScenarioReader {
             "compare-4s",
             "compare-10s",
             "collapse",
+            "demo",
             "retail-stall",
             "peak",
             "peak-retail",

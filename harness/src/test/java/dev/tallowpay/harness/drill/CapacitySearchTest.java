@@ -22,6 +22,14 @@ class CapacitySearchTest {
     }
 
     @Test
+    void aColdStartDoesNotSetTheCeiling() throws Exception {
+        int[] trials = {0};
+        Optional<Trial> best = find((rate, _) -> trial(rate, ++trials[0] > 4 && rate <= 30_000, false));
+
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(25_000.0, 30_000.0);
+    }
+
+    @Test
     void aRateThatHoldsOnlyBrieflyDoesNotCount() throws Exception {
         Optional<Trial> best =
                 find((rate, length) -> trial(rate, rate <= (length.equals(HOLD) ? 30_000 : 40_000), false));

@@ -87,8 +87,7 @@ final class Attempts<T> {
             http.header("Content-Type", "application/json");
         }
         if (request.key() != null) {
-            // Quoted, or a key's own quotes and outer spaces would be lost.
-            http.header("Idempotency-Key", '"' + request.key().replaceAll("[\\\\\"]", "\\\\$0") + '"');
+            http.header("Idempotency-Key", Request.quote(request.key()));
         }
         if (intention.ticket() != null) {
             http.header("Retry-Ticket", intention.ticket());

@@ -86,7 +86,7 @@ public final class TallowpayClient {
 
     /** An {@code open} key may still take effect; only closing it settles the matter. */
     public Call<KeyState> lookUpKey(String key) {
-        return get("/v1/keys/" + escape(key), KeyState.class);
+        return get("/v1/keys/" + escape(Request.quote(key)), KeyState.class);
     }
 
     /** For a key whose {@link Write} is no longer at hand. The value's state is the key's fate. */
@@ -96,7 +96,8 @@ public final class TallowpayClient {
 
     static Call<KeyState> closeKey(Gateways gateways, String key) {
         return new Call<>(
-                gateways, new Request<>("POST", "/v1/keys/" + escape(key) + "/close", null, "", KeyState.class));
+                gateways,
+                new Request<>("POST", "/v1/keys/" + escape(Request.quote(key)) + "/close", null, "", KeyState.class));
     }
 
     private <T> Call<T> get(String target, Class<T> answer) {

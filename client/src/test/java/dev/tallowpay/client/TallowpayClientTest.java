@@ -167,7 +167,7 @@ class TallowpayClientTest {
             assertThat(payment.close().outcome()).as("the replay is refused").isEqualTo(Outcome.UNKNOWN);
             assertThat(payment.close().orElseThrow()).isEqualTo(RECEIPT);
             assertThat(payment.withKey("unused").close().outcome()).isEqualTo(Outcome.NOT_APPLIED);
-            assertThat(gateway.requests.get(1).line()).startsWith("POST /v1/keys/a%2Fb/close ");
+            assertThat(gateway.requests.get(1).line()).startsWith("POST /v1/keys/%22a%2Fb%22/close ");
         }
     }
 }

@@ -6,10 +6,12 @@ import dev.tallowpay.domain.Events;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Ops;
 import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Read;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -30,15 +32,27 @@ final class History {
 
     static void listEvents(Exchange exchange) {
         Page page = exchange.request().getListEvents();
-        exchange.read(entries(page, 0), found -> Response.newBuilder().setEvents(pick(page, found, _ -> true)));
+        list(exchange, page, 0, found -> Response.newBuilder().setEvents(pick(page, found, _ -> true)));
     }
 
     static void listOrders(Exchange exchange) {
         Page page = exchange.request().getListOrders();
-        exchange.read(
-                entries(page, LOOK_AHEAD),
+        list(
+                exchange,
+                page,
+                LOOK_AHEAD,
                 found -> Response.newBuilder()
                         .setOrders(pick(page, found, event -> event.getKind() == Event.Kind.ORDER)));
+    }
+
+    /** Polling with a cursor from beyond the end would skip every event up to it. */
+    private static void list(Exchange exchange, Page page, int extra, Function<Found, Response.Builder> answer) {
+        exchange.read(
+                entries(page, extra),
+                found -> page.getAfter() <= found.getNumber()
+                        ? answer.apply(found)
+                        : Response.newBuilder()
+                                .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.UNKNOWN_CURSOR)));
     }
 
     private static Read entries(Page page, int extra) {

@@ -94,6 +94,7 @@ class OpenApiTest {
                 402, SHOPPER, PAY, "poor", CHECKOUT.replace("\"a\"", "\"dear\"").replace("2598", "2000000000"));
         caller.expect(200, SHOPPER, "POST /v1/keys/closed/close", "-", "");
         caller.expect(410, SHOPPER, PAY, "closed", CHECKOUT);
+        assertThat(caller.read(SHOPPER, "/v1/keys/%22pay%22")).contains("\"applied\"");
         assertThat(caller.read(SHOPPER, "/v1/keys/closed")).contains("not_applied");
     }
 
@@ -103,6 +104,7 @@ class OpenApiTest {
         caller.expect(
                 400, SHOPPER, PAY, "bad", CHECKOUT.replace("\"a\"", "\"dear\"").replace(":2}", ":10000}"));
         caller.expect(400, SHOPPER, PAY, "k".repeat(300), CHECKOUT);
+        caller.expect(400, SHOPPER, "GET /v1/events?after=4", "-", "");
         caller.expect(403, SHOPPER, "POST /v1/top-ups", "bad", "{\"shopper\":\"ann\",\"amount\":5}");
         caller.expect(404, SHOPPER, PAY, "bad", CHECKOUT.replace("\"a\"", "\"none\""));
         caller.expect(404, MERCHANT, "POST /v1/refunds", "bad", "{\"order_id\":\"none\",\"amount\":1}");

@@ -107,6 +107,8 @@ final class Answers {
             case TOTAL_TOO_LARGE ->
                 problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", _ -> {});
             case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", _ -> {});
+            case UNKNOWN_CURSOR ->
+                problem(Problem.INVALID_FIELD, "after lies beyond the end of this caller's history", _ -> {});
             case ORDER_NOT_SETTLED -> hinted(refused(Problem.ORDER_NOT_SETTLED, true), SETTLEMENT_NANOS, null);
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };

@@ -33,36 +33,16 @@ final class AttemptHeaders {
         return Base64.getUrlEncoder().encodeToString(id);
     }
 
-    /** The key, without the quotes and escapes of a structured field (RFC 9651) if it has them. */
     static String key(Inbound request) throws BadRequest {
         CharSequence header = request.header(Header.IDEMPOTENCY_KEY);
         if (header == null) {
             throw Problem.MISSING_KEY.because("send an Idempotency-Key header, and the same one if you try again");
         }
-        String key = header.toString();
-        if (key.startsWith("\"")) {
-            key = unquote(key);
-        }
-        if (!Texts.printable(key, Limits.MAX_KEY_BYTES)) {
-            throw invalid(Header.IDEMPOTENCY_KEY, Texts.printableRule(Limits.MAX_KEY_BYTES));
+        String key = Keys.parse(header.toString());
+        if (key == null) {
+            throw invalid(Header.IDEMPOTENCY_KEY, Keys.RULE);
         }
         return key;
-    }
-
-    private static String unquote(String quoted) throws BadRequest {
-        StringBuilder key = new StringBuilder();
-        int last = quoted.length() - 1;
-        int at = 1;
-        while (at < last && quoted.charAt(at) != '"') {
-            if (quoted.charAt(at) == '\\' && "\\\"".indexOf(quoted.charAt(++at)) < 0) {
-                throw invalid(Header.IDEMPOTENCY_KEY, "free of escapes other than \\\" and \\\\");
-            }
-            key.append(quoted.charAt(at++));
-        }
-        if (at != last || quoted.charAt(last) != '"') {
-            throw invalid(Header.IDEMPOTENCY_KEY, "bare, or one string in double quotes");
-        }
-        return key.toString();
     }
 
     static long budgetNanos(Inbound request) throws BadRequest {

@@ -25,6 +25,7 @@ final class Operations {
     private static final List<String> PRICE = List.of("price");
     private static final List<String> REFUND = List.of("order_id", "amount");
     private static final List<String> TOP_UP = List.of("shopper", "amount");
+    private static final List<String> PAGE = List.of("after", "limit");
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
 
     private Operations() {}
@@ -128,6 +129,7 @@ final class Operations {
     }
 
     private static Page.Builder page(Target target) throws BadRequest {
+        target.allowParameters(PAGE);
         String after = target.parameter("after");
         String limit = target.parameter("limit");
         long position = after == null ? 0 : Texts.wholeNumber(after);
@@ -139,9 +141,9 @@ final class Operations {
     }
 
     private static String keyIn(Target target) throws BadRequest {
-        String key = target.segment(0);
-        if (!Texts.printable(key, Limits.MAX_KEY_BYTES)) {
-            throw Problem.INVALID_FIELD.because("a key is " + Texts.printableRule(Limits.MAX_KEY_BYTES));
+        String key = Keys.parse(target.segment(0));
+        if (key == null) {
+            throw Problem.INVALID_FIELD.because("a key is " + Keys.RULE);
         }
         return key;
     }

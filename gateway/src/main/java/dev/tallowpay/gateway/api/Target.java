@@ -61,6 +61,14 @@ record Target(Route route, List<String> segments, String query) {
         return decode(segments.get(index));
     }
 
+    void allowParameters(List<String> names) throws BadRequest {
+        for (String pair : query.split("&", -1)) {
+            if (!pair.isEmpty() && !names.contains(pair.split("=", 2)[0])) {
+                throw Problem.INVALID_FIELD.because("the query takes only " + names);
+            }
+        }
+    }
+
     /** Null if the parameter is absent or empty. */
     @Nullable
     String parameter(String name) throws BadRequest {

@@ -56,6 +56,13 @@ class BadRequestTest {
                 field(Call.of("POST", "/v1/keys/%0a/close").as("shopper:ann"), "printable"),
                 field(Call.of("GET", "/v1/events?after=x").as("shopper:ann"), "cursor"),
                 field(Call.of("GET", "/v1/orders?limit=4294967297").as("shopper:ann"), "limit must be"),
+                field(Call.of("GET", "/v1/events?cursor=5").as("shopper:ann"), "takes only"),
+                field(
+                        Call.of("POST", "/v1/top-ups")
+                                .as("operator:o")
+                                .key("k")
+                                .body("{\"shopper\":\"shopper:ann\",\"amount\":5}"),
+                        "id alone"),
                 new Bad(good.without("idempotency-key"), 400, "missing_key", "Idempotency-Key"),
                 header(good.key("k".repeat(256)), "1 to 255"),
                 header(good.key("\"\""), "1 to 255"),

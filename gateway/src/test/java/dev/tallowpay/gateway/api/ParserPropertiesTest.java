@@ -105,12 +105,13 @@ class ParserPropertiesTest {
     }
 
     @Property(seed = "2")
-    void aKeyMeansTheSameQuotedAndInAPath(
+    void aQuotedKeyMeansTheSameInAHeaderAndInAPath(
             @ForAll @CharRange(from = ' ', to = '~') @StringLength(min = 1, max = 255) String key) {
-        answer(Call.checkout("\"" + key.replace("\\", "\\\\").replace("\"", "\\\"") + "\""));
+        String quoted = "\"" + key.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
+        answer(Call.checkout(quoted));
         assertThat(((Request) attempts.getFirst().request()).getKey()).isEqualTo(key);
 
-        answer(Call.of("GET", "/v1/keys/" + URLEncoder.encode(key, UTF_8).replace("+", "%20"))
+        answer(Call.of("GET", "/v1/keys/" + URLEncoder.encode(quoted, UTF_8).replace("+", "%20"))
                 .as("shopper:a"));
         assertThat(((Request) attempts.getFirst().request()).getKey()).isEqualTo(key);
     }

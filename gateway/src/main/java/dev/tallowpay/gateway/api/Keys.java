@@ -1,0 +1,33 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads idempotency keys. A header and a path must agree on what a spelling means, or a caller who closes the key that
+ * it sent would hear that a paid key was never used.
+ */
+final class Keys {
+    static final String RULE = Texts.printableRule(Limits.MAX_KEY_BYTES) + ", bare or as one string in double quotes";
+
+    private Keys() {}
+
+    /** The key, without the quotes and escapes of a structured field (RFC 9651); null if it breaks the rule. */
+    static @Nullable String parse(String text) {
+        String key = text.startsWith("\"") ? unquote(text) : text;
+        return key != null && Texts.printable(key, Limits.MAX_KEY_BYTES) ? key : null;
+    }
+
+    private static @Nullable String unquote(String quoted) {
+        StringBuilder key = new StringBuilder();
+        int last = quoted.length() - 1;
+        int at = 1;
+        while (at < last && quoted.charAt(at) != '"') {
+            if (quoted.charAt(at) == '\\' && "\\\"".indexOf(quoted.charAt(++at)) < 0) {
+                return null;
+            }
+            key.append(quoted.charAt(at++));
+        }
+        return at == last && quoted.charAt(last) == '"' ? key.toString() : null;
+    }
+}

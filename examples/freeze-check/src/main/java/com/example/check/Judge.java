@@ -33,7 +33,21 @@ record Judge(Timeline timeline, Events organic, Events prompt, Events answered) 
         double recovery = recoverySeconds(0.9 * before);
         held &= line("recovery, s", recovery, "<= 2", recovery <= 2);
         note("the freeze's requests answered so far", share(answered, timeline.frozen, timeline.thawed));
+        if (!held) {
+            printSeconds(attempts);
+        }
         return held;
+    }
+
+    private void printSeconds(Map<String, Events> attempts) {
+        System.out.println("seconds from the freeze, organic, answered promptly, attempts at " + attempts.keySet());
+        for (long from = timeline.steady; from - timeline.end < 0; from += SECOND) {
+            System.out.printf("%4d%6d%6d", (from - timeline.frozen) / SECOND, organic.between(from, from + SECOND), prompt.between(from, from + SECOND));
+            for (Events sent : attempts.values()) {
+                System.out.printf("%6d", sent.between(from, from + SECOND));
+            }
+            System.out.println();
+        }
     }
 
     /** The worst window of a second, widened to hold enough requests that chance does not decide. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.overload.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -87,6 +88,31 @@ class DoorTest {
                 .count();
 
         assertThat(started).isEqualTo(16);
+    }
+
+    /** The handlers share one worker that takes 2 ms a call. After 2 s, callers offer twice what it can do. */
+    @Test
+    void findsAQueueInsideTheHandlerThatNothingReports() {
+        var door = new Door(Position.INNER, clock);
+        var waiting = new ArrayDeque<Stay.Admitted>();
+        int served = 0;
+        int longestQueue = 0;
+        for (int millis = 0; millis < 20_000; millis++) {
+            now += MILLI;
+            boolean settled = millis >= 10_000;
+            if (millis % 2 == 0 && !waiting.isEmpty()) {
+                waiting.remove().answered();
+                served += settled ? 1 : 0;
+            }
+            if ((millis >= 2000 || millis % 4 == 0)
+                    && door.enter(request(Map.of()), 0) instanceof Stay.Admitted stay) {
+                waiting.add(stay);
+            }
+            longestQueue = Math.max(longestQueue, settled ? waiting.size() : 0);
+        }
+
+        assertThat(served).isGreaterThan(4900);
+        assertThat(longestQueue).isLessThan(50);
     }
 
     @Test

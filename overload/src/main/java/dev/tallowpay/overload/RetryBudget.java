@@ -19,14 +19,20 @@ public final class RetryBudget {
     private static final double MIN_OVERDRAFT = 32;
     private static final double OVERDRAFT_SECONDS = 0.02;
 
+    /** Reading the rate takes two exponentials, too many for every call, and it hardly moves in this time. */
+    private static final long MAX_SAVINGS_AGE_NANOS = 1_000_000;
+
     private final Clock clock;
     private final RateMeter firstAttempts;
     private final Trickle whenQuiet;
     private double balance = MIN_SAVINGS;
+    private double maxSavings = MIN_SAVINGS;
+    private long maxSavingsAt;
 
     public RetryBudget(Clock clock) {
         this.clock = clock;
         this.firstAttempts = new RateMeter(clock.nanos());
+        this.maxSavingsAt = clock.nanos();
         this.whenQuiet = new Trickle(1, 4, clock.nanos());
     }
 
@@ -35,9 +41,11 @@ public final class RetryBudget {
         long now = clock.nanos();
         firstAttempts.record(now);
         balance += share * FUNDING_MARGIN;
-        if (balance > MIN_SAVINGS) {
-            balance = Math.min(balance, Math.max(MIN_SAVINGS, firstAttempts.perSecond(now) * SAVINGS_SECONDS));
+        if (now - maxSavingsAt >= MAX_SAVINGS_AGE_NANOS) {
+            maxSavings = Math.max(MIN_SAVINGS, firstAttempts.perSecond(now) * SAVINGS_SECONDS);
+            maxSavingsAt = now;
         }
+        balance = Math.min(balance, maxSavings);
     }
 
     /** For a retry that comes at the time it was given, or that a tier above has already admitted. */

@@ -38,7 +38,7 @@ import org.openjdk.jmh.annotations.Warmup;
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
 @Warmup(iterations = 3, time = 400, timeUnit = TimeUnit.MILLISECONDS)
 @Measurement(iterations = 4, time = 400, timeUnit = TimeUnit.MILLISECONDS)
-@Fork(2)
+@Fork(3)
 public class CallCost {
     private static final Map<String, String> FIELDS = Map.of("Attempt", "1", "Deadline-Ms", "2000");
 

@@ -104,8 +104,7 @@ class DoorTest {
                 waiting.remove().answered();
                 served += settled ? 1 : 0;
             }
-            if ((millis >= 2000 || millis % 4 == 0)
-                    && door.enter(request(Map.of()), 0) instanceof Stay.Admitted stay) {
+            if ((millis >= 2000 || millis % 4 == 0) && door.enter(request(Map.of()), 0) instanceof Stay.Admitted stay) {
                 waiting.add(stay);
             }
             longestQueue = Math.max(longestQueue, settled ? waiting.size() : 0);

@@ -1,0 +1,80 @@
+# Taking the library into other people's services
+
+The platform owns its transport, its threads and its clients. A gRPC or Spring service owns none of them. The question was
+how much of the design survives that, without a second limiter, budget or book.
+
+## One assembly, three translations
+
+The budget, book and tickets were wired together inside the gateway, against its own types. They moved into `overload`
+("Move the reception of retries into the overload library"), and the gateway's tests passed unchanged. Within minutes the
+gateway needed two fixes to that logic, and the adapters got both by rebuilding. Above it sit a `Door`, a `Route` and an
+`Errand`, which know no protocol.
+
+**Edge or inner is stated, not detected.** A header could have told a service that a guarded caller stands before it. But a
+stranger can send that header, and a probe passes every budget. One word a service was the price of not trusting it.
+
+## What a borrowed server hides
+
+Tallowpay's limit is told how long each call queued. Elsewhere much of the queue is out of sight.
+
+| Queue | Options | Choice |
+|---|---|---|
+| gRPC's executor | Time it in an interceptor, or in a stream tracer | The tracer. An interceptor runs after the wait. |
+| Tomcat's | Report the part that is known, or report nothing | Nothing. A report of zero would be believed, and the caller's limit would never bind. Without one it infers. |
+| A pool inside the handler | Leave it to callers, or put a gate around the handler | The gate. A gRPC server would otherwise report no queueing while its pool drowned. |
+
+In `DoorTest`, in simulated time, handlers share one worker of 2 ms and are offered twice its capacity. In the last 10 s the
+gate let the worker serve 5,000 calls of a possible 5,000, with at most 22 waiting. The other options were not built.
+
+That gate counts a handler that ends in a refusal as alive. If it did not, one stalled dependency would look like a stalled
+service, and close the paths that do not use it.
+
+## Hidden retries
+
+grpc-java's `RetriableStream` showed that a pushback of zero or more causes a retry whatever the status code, and that a
+negative one forbids it. So a stock client follows the appointment book with no library at all. It cannot carry a ticket, so
+its retries are walk-ins, but they arrive at the booked pace: 1.167 at the edge in each of the three runs on quiet cores.
+
+The JDK's `MultiExchange` resends a GET whose connection closes unanswered; `HiddenRetriesTest` sees two requests. The plan
+was to count these, but the resend happens below anything that a wrapper can see. The one switch is a system property that
+also stops redirects for the whole process. Setting it silently could break another client, and a warning would leave the
+retries on. So `wrap` throws until the application has chosen.
+
+## Judging the examples
+
+Counting arrivals inside a service would put all the calls of a freeze into the second of the thaw, and put counters into
+the examples. The check counts on the wire, through a relay before each service.
+
+All runs on a shared 32-core machine, at 200 requests a second. Each cell is the worst service's amplification, then recovery.
+
+| Cores | gRPC | gRPC unguarded | Spring | Spring unguarded |
+|---|---|---|---|---|
+| 12, shared with builds | 1.176, 0 s | | 1.182, 0 s | |
+| 12, saturated (load over 60) | 1.190, **never** | 1.063, 0 s | **1.850**, no goodput even before the freeze | **2.049**, **never** |
+| 12, saturated | | | **1.230**, 0 s | |
+| 2, two runs | 1.178 and 1.182, 0 s | | 1.172 and 1.171, 0 s | **1.755**, 0.7 s (one run) |
+| 2, while the system tests ran on them too | **1.233**, **2.5 s** | 1.160, **2.1 s** | **1.430**, 1.5 s | |
+| 2, with other work measured at 10 to 50% | 1.167, 0 s | 1.024, 0 s | 1.168, 0 s | |
+
+The limits and the load were the same throughout. In the failed run on two cores, the unguarded chain beside it lost half of
+its goodput in the same second, which points at the machine. But the guarded chain lost all of it: at 200 requests a second,
+a pause of 150 ms is a stall, and is refused as one. On a starved machine the library turns slow answers into refusals, and
+their retries use up the room under 1.2. That is a real cost, and it is not fixed.
+
+The unguarded gRPC chain was expected to fail, and does not. Nothing in it times out within 4 s, so nothing retries. The
+check shows that the guarded chain keeps its bounds while refusing fast, not that this chain needed it. The unguarded Spring
+service does fail: Tomcat's queue bursts onto the stock service at 4.25 times the rate.
+
+## Cost per call
+
+| JMH, ns a call | 1 thread | 4 threads |
+|---|---|---|
+| Gate and budget, first version (2 forks) | 186 ± 25 | 4,451 ± 5,989 |
+| With the savings cap cached for 1 ms (3 forks) | 152 ± 13 | 1,056 ± 172 |
+| Resilience4j, in the same two runs | 102 and 105 | 588 and 572 |
+| concurrency-limits, likewise | 164 and 169 | 2,106 and 2,035 |
+
+The budget cost more than the gate. A healthy service's budget is always full, so every call worked out the cap again, with
+two exponentials, under the lock. The first four-thread figure is too noisy to say how much of that gain is real. What
+remains is three clock readings and three locks. Sharing one reading would mean passing the time through every public
+method, for a few tens of nanoseconds, and was left alone.

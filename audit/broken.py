@@ -23,6 +23,11 @@ DEFECTS = {
         "transaction.hasOnce() ? keys.replay(owner, transaction.getOnce()) : null",
         "null",
     ),
+    "trust-own-disk": Defect(
+        "raft/src/main/java/dev/tallowpay/raft/Rejoin.java",
+        "boolean informed;\n    private boolean caughtUp;",
+        "boolean informed = true;\n    private boolean caughtUp = true;",
+    ),
 }
 
 

@@ -102,17 +102,18 @@ def _state(call: Call) -> str:
 
 
 def closing(history: History) -> Finding:
+    """These callers wait as long as they are told to. Only time between the rounds counts."""
     finding = Finding("refusal_final: closing within 15 s", "closes")
+    early = [call for call in history.calls if call.kind == "early_close"]
     slowest_s = 0.0
-    for call in history.calls + history.final:
-        if call.kind == "early_close" or (call.kind == "close" and call.answer):
-            ended = call.answer.ended if call.answer else call.planned + INSISTENCE_S
-            since = max([call.planned] + [f.end for f in history.faults if f.start < ended])
-            if call.kind == "close" and call.planned < history.run["stopped"]:
-                # Callers of the load have their own reasons to wait before they ask again.
-                since = call.attempts[-1].sent
-            slowest_s = max(slowest_s, ended - since)
-            in_time = call.answer and ended - since <= CLOSE_LIMIT_S
-            finding.require(in_time and _state(call) != "open", "slow, or still open", call)
+    for call in early + [call for call in history.final if call.kind == "close"]:
+        ended = call.answer.ended if call.answer else call.planned + INSISTENCE_S
+        overlaps = (min(ended, r.end) - max(call.planned, r.start) for r in history.rounds)
+        took_s = ended - call.planned - sum(overlap for overlap in overlaps if overlap > 0)
+        slowest_s = max(slowest_s, took_s)
+        in_time = call.answer and took_s <= CLOSE_LIMIT_S
+        hints = [attempt.headers.get("retry-after-ms") for attempt in call.attempts[:-1]]
+        what = f"took {took_s:.1f} s, with hints of {hints} ms"
+        finding.require(in_time and _state(call) != "open", what, call)
     finding.note = f"slowest {slowest_s:.1f} s"
     return finding

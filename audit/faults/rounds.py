@@ -15,6 +15,11 @@ def ledger_stall(stage: Stage) -> None:
     stage.freeze_tier("ledger", 4)
 
 
+def short_stall(stage: Stage) -> None:
+    """Ends before the deadlines of the calls that it catches."""
+    stage.freeze_tier("ledger", 1)
+
+
 def store_stall(stage: Stage) -> None:
     stage.freeze_tier("store", 10)
 
@@ -120,6 +125,7 @@ ROUNDS = {
     round.play.__name__.replace("_", "-"): round
     for round in (
         Round(ledger_stall),
+        Round(short_stall),
         Round(store_stall),
         Round(front_stalls),
         Round(single_nodes),

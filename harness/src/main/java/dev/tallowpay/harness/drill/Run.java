@@ -2,6 +2,7 @@ package dev.tallowpay.harness.drill;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.faults.Injector;
 import dev.tallowpay.harness.faults.PrivateNetwork;
 import dev.tallowpay.harness.faults.Timeline;
@@ -38,6 +39,7 @@ final class Run {
     private final Consumer<String> progress;
     private final List<String> notes = new CopyOnWriteArrayList<>();
     private final List<String> voidCauses = new CopyOnWriteArrayList<>();
+    private final Map<Metric, DoubleSupplier> observers = new EnumMap<>(Metric.class);
 
     Run(Scenario scenario, DrillOptions options, @Nullable PrivateNetwork network, Consumer<String> progress) {
         this.scenario = scenario;
@@ -96,20 +98,10 @@ final class Run {
         };
         Timeline timeline = new Timeline(stage.fleet(), injector, zeroNanos, note);
         Resources resources = new Resources(stage.fleet(), zeroNanos);
-        Map<Metric, DoubleSupplier> observers =
-                new EnumMap<>(Map.<Metric, DoubleSupplier>of(Metric.MEMORY_GROWTH, resources::memoryGrowth));
+        observers.put(Metric.MEMORY_GROWTH, resources::memoryGrowth);
         try (Ticker ticker = new Ticker(zeroNanos, voidCauses::add)) {
             ticker.every(Duration.ofSeconds(1), resources::sample);
-            scenario.supervisor().ifPresent(rules -> {
-                Supervisor supervisor = new Supervisor(stage.fleet(), rules, note);
-                ticker.every(rules.every(), supervisor::probeAll);
-                observers.put(Metric.RESTARTS, supervisor::healthyRestarts);
-            });
-            scenario.autoscaler().ifPresent(rules -> {
-                Autoscaler autoscaler = new Autoscaler(stage.fleet(), rules.signals(), note);
-                ticker.every(rules.every(), autoscaler::adjust);
-                observers.put(Metric.SCALING_MOVES, autoscaler::moves);
-            });
+            automate(stage.fleet(), ticker, note);
             timeline.start(scenario.faults(), options.seed());
             if (generator != null) {
                 ticker.every(ProgressLine.PERIOD, new ProgressLine(generator::progress, zeroNanos, progress)::print);
@@ -139,6 +131,19 @@ final class Run {
                 scenario.expectsRefusals(),
                 notes,
                 observed);
+    }
+
+    private void automate(Fleet fleet, Ticker ticker, Consumer<String> note) {
+            scenario.supervisor().ifPresent(rules -> {
+                Supervisor supervisor = new Supervisor(fleet, rules, note);
+                ticker.every(rules.every(), supervisor::probeAll);
+                observers.put(Metric.RESTARTS, supervisor::healthyRestarts);
+            });
+            scenario.autoscaler().ifPresent(rules -> {
+                Autoscaler autoscaler = new Autoscaler(fleet, rules.signals(), note);
+                ticker.every(rules.every(), autoscaler::adjust);
+                observers.put(Metric.SCALING_MOVES, autoscaler::moves);
+            });
     }
 
     private Instant start(Rendezvous others) throws IOException, InterruptedException {

@@ -56,7 +56,7 @@ public final class ScenarioReader {
             "cold-restart",
             "rolling-restart",
             "repeated-stalls",
-            "rude-crowd",
+            "rude-crowd", "shared-budget",
             "supervised",
             "supervised-naively",
             "staircase",
@@ -66,7 +66,9 @@ public final class ScenarioReader {
     private static final Duration FULL_TAIL = Duration.ofSeconds(27);
 
     private static final Duration SHORTEST_TAIL = Duration.ofSeconds(12);
-    private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(15);
+
+    /** The store is still being compiled after 15 s, and then costs half as much again as when capacity was measured. */
+    private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(30);
 
     private ScenarioReader() {}
 

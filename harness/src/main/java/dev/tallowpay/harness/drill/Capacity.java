@@ -79,7 +79,7 @@ public final class Capacity {
                 generator.preload();
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
                 Optional<Trial> best = new CapacitySearch(
-                                (rate, length) -> trial(generator, resources, rate, length), thorough ? 2 : 1)
+                                (rate, length) -> trial(generator, resources, rate, length), thorough ? 3 : 2)
                         .find(confirmation);
                 if (thorough) {
                     generator.audit();

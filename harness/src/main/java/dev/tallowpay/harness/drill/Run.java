@@ -134,16 +134,16 @@ final class Run {
     }
 
     private void automate(Fleet fleet, Ticker ticker, Consumer<String> note) {
-            scenario.supervisor().ifPresent(rules -> {
-                Supervisor supervisor = new Supervisor(fleet, rules, note);
-                ticker.every(rules.every(), supervisor::probeAll);
-                observers.put(Metric.RESTARTS, supervisor::healthyRestarts);
-            });
-            scenario.autoscaler().ifPresent(rules -> {
-                Autoscaler autoscaler = new Autoscaler(fleet, rules.signals(), note);
-                ticker.every(rules.every(), autoscaler::adjust);
-                observers.put(Metric.SCALING_MOVES, autoscaler::moves);
-            });
+        scenario.supervisor().ifPresent(rules -> {
+            Supervisor supervisor = new Supervisor(fleet, rules, note);
+            ticker.every(rules.every(), supervisor::probeAll);
+            observers.put(Metric.RESTARTS, supervisor::healthyRestarts);
+        });
+        scenario.autoscaler().ifPresent(rules -> {
+            Autoscaler autoscaler = new Autoscaler(fleet, rules.signals(), note);
+            ticker.every(rules.every(), autoscaler::adjust);
+            observers.put(Metric.SCALING_MOVES, autoscaler::moves);
+        });
     }
 
     private Instant start(Rendezvous others) throws IOException, InterruptedException {

@@ -45,9 +45,15 @@ final class DiskFaults {
         return Evidence.ofAny(refused, "writes failed with ENOSPC");
     }
 
-    Evidence clockStep(List<Slot> nodes, Duration step, Lifetime lifetime) throws InterruptedException {
+    Evidence clockStep(List<Slot> nodes, Duration step, Lifetime lifetime) throws IOException, InterruptedException {
+        // A node need not look at its wall clock at all, so the count is no test of the fault.
+        boolean stepped = fleet.processes(nodes).size() == nodes.size() && shim.isLoadedIn(fleet.processes(nodes));
         long reads = hold(nodes, Field.CLOCK_OFFSET_NANOS, step.toNanos(), Field.CLOCK_READS_STEPPED, lifetime);
-        return Evidence.ofAny(reads, "readings of the wall clock were wrong");
+        return new Evidence(
+                stepped,
+                stepped
+                        ? "clocks stepped, and read %,d times".formatted(reads)
+                        : "a node was down, or lacked the shim");
     }
 
     Evidence powerLoss(List<Slot> nodes, long seed, Lifetime lifetime) throws IOException, InterruptedException {

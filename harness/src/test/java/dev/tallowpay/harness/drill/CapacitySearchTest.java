@@ -18,7 +18,16 @@ class CapacitySearchTest {
         assertThat(find((rate, _) -> trial(rate, rate <= capacity, false))
                         .orElseThrow()
                         .offeredPerS())
-                .isBetween(0.8 * capacity, capacity);
+                .isBetween(0.94 * capacity, capacity);
+    }
+
+    @Test
+    void slowAnswersFromColdNodesDoNotEndTheSearch() throws Exception {
+        int[] trials = {0};
+        Optional<Trial> best =
+                find((rate, _) -> new Trial(rate, rate, rate <= 30_000 ? 1 : 0.5, 2, trials[0]++ < 5 ? 90 : 10, false));
+
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(28_000.0, 30_000.0);
     }
 
     @Test

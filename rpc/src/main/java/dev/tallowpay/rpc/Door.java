@@ -7,18 +7,18 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What a call must pass before a node starts its handler: the deadline, the queue's bound and the retry budget. */
+/** What a call must pass before a node starts its handler: the deadline, the {@link Siding} and the retry budget. */
 final class Door implements Service {
     private final Node node;
     private final Service handler;
-    private final StaleWorkFilter staleWork;
+    private final Siding[] sidings;
     private final InnerBudget[] budgets;
     private final Counter shed;
 
     Door(Node node, Service handler) {
         this.node = node;
         this.handler = handler;
-        this.staleWork = new StaleWorkFilter(node.loop());
+        this.sidings = Arrays.stream(Flow.values()).map(flow -> new Siding(node.loop())).toArray(Siding[]::new);
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop()))
                 .toArray(InnerBudget[]::new);
@@ -34,33 +34,51 @@ final class Door implements Service {
     public void call(Call call, Consumer<Reply> done) {
         CallContext context = call.context();
         long now = node.loop().nanos();
-        Cause objection = objection(context, now);
-        if (objection == null) {
-            node.observer().started(WorkObserver.Work.HANDLER, context, now);
-            handler.call(call, done);
-        } else {
-            shed.labelValues(context.flow().label(), objection.label()).inc();
-            done.accept(new Reply.Refused(objection));
+        if (!context.flow().live() || context.deadline().expiredAt(now)) {
+            start(call, done, now);
+            return;
+        }
+        Feedback feedback = context.feedback();
+        Siding siding = sidings[context.flow().ordinal()];
+        InnerBudget budget = budgets[context.flow().ordinal()];
+        // The store calls nobody, so it has no burst to pass on.
+        if (node.self().tier() != Tier.STORE && !context.probe()) {
+            if (siding.isBunched(feedback.lateNanos(), now)) {
+                hold(siding, call, done);
+                return;
+            }
+            budget.observeWait(feedback.queuedNanos());
+        }
+        boolean displaced = context.retry() && !context.probe() && siding.occupied();
+        if (displaced || !budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
+            refuse(context, Cause.RETRY_BUDGET, done);
+            return;
+        }
+        start(call, done, now);
+        if (!context.retry()) {
+            siding.onFirstAttempt();
         }
     }
 
-    private @Nullable Cause objection(CallContext context, long now) {
-        if (context.deadline().expiredAt(now)) {
-            return Cause.EXPIRED;
+    /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
+    private void hold(Siding siding, Call call, Consumer<Reply> done) {
+        Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
+        if (!siding.hold(() -> start(marked, done, node.loop().nanos()))) {
+            refuse(call.context(), Cause.OVERLOADED, done);
         }
-        if (!context.flow().live()) {
-            return null;
+    }
+
+    private void start(Call call, Consumer<Reply> done, long now) {
+        if (call.context().deadline().expiredAt(now)) {
+            refuse(call.context(), Cause.EXPIRED, done);
+        } else {
+            node.observer().started(WorkObserver.Work.HANDLER, call.context(), now);
+            handler.call(call, done);
         }
-        if (staleWork.shouldDrop(context.feedback().queuedNanos())) {
-            return Cause.OVERLOADED;
-        }
-        InnerBudget budget = budgets[context.flow().ordinal()];
-        if (node.self().tier() != Tier.STORE) {
-            budget.observeWait(context.feedback().queuedNanos());
-        }
-        return budget.admits(
-                        context.retry(), context.probe(), context.feedback().retryShare())
-                ? null
-                : Cause.RETRY_BUDGET;
+    }
+
+    private void refuse(CallContext context, Cause cause, Consumer<Reply> done) {
+        shed.labelValues(context.flow().label(), cause.label()).inc();
+        done.accept(new Reply.Refused(cause));
     }
 }

@@ -2,6 +2,7 @@ package dev.tallowpay.rpc;
 
 /** The pressure and the retry allowance that travel back up a chain of calls. */
 public final class Feedback {
+    private long lateNanos;
     private long queuedNanos;
     private double retryShare = 1;
 
@@ -15,6 +16,16 @@ public final class Feedback {
 
     public long queuedNanos() {
         return queuedNanos;
+    }
+
+    /** Notes how much later the call was read than its link's recent best; negative if it was quicker. */
+    void arrived(long lateNanos) {
+        this.lateNanos = lateNanos;
+        queued(lateNanos);
+    }
+
+    long lateNanos() {
+        return lateNanos;
     }
 
     void allow(double share) {

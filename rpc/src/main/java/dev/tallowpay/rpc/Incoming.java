@@ -67,7 +67,7 @@ final class Incoming extends Connection {
 
     private void onRequest(Frame.Request request, long receivedAt) {
         var feedback = new Feedback();
-        feedback.queued(receivedAt - request.dueAt());
+        feedback.arrived(receivedAt - request.dueAt());
         feedback.allow(settings.retryShare());
         var context = new CallContext(
                 request.flow(),

@@ -128,22 +128,39 @@ class DrillTest {
         Path topology = Files.writeString(folder.resolve("hosts.yaml"), """
                 {opening_credit: 100_000_000, gateway: 1, pricing: 1, ledger: 2, store: 3, base_port: %d, hosts: {
                   a: 127.0.7.1, b: {address: 127.0.7.2, tiers: [ledger]}}}
-                """.formatted(10_000 + ProcessHandle.current().pid() % 200 * 20));
+                """.formatted(
+                        10_000 + ProcessHandle.current().pid() % 200 * 20));
         Path dir = folder.resolve("secrets");
         Shell.tallowpay("init", "--dir", dir, "--topology", topology).ok();
         Path scenario = scenario("- {kind: freeze, target: {tier: ledger}, at: 3s, for: 2s}");
         Instant start = Instant.now().plusSeconds(40);
 
         Stream.of("a", "b")
-                .gather(Gatherers.mapConcurrent(2, host -> Shell.tallowpay(
-                        "drill", scenario, "--dir", dir, "--host", host, "--start-at", start, "--out", folder.resolve(host))))
+                .gather(Gatherers.mapConcurrent(
+                        2,
+                        host -> Shell.tallowpay(
+                                "drill",
+                                scenario,
+                                "--dir",
+                                dir,
+                                "--host",
+                                host,
+                                "--start-at",
+                                start,
+                                "--out",
+                                folder.resolve(host))))
                 .toList()
                 .forEach(Shell.Result::ok);
-        Shell.tallowpay("check", folder.resolve("a"), folder.resolve("b"), "--out", out()).ok();
+        Shell.tallowpay("check", folder.resolve("a"), folder.resolve("b"), "--out", out())
+                .ok();
 
-        assertThat(report().path("faults")).singleElement().satisfies(fault -> assertThat(fault.path("nodes")).hasSize(2));
+        assertThat(report().path("faults"))
+                .singleElement()
+                .satisfies(fault -> assertThat(fault.path("nodes")).hasSize(2));
         assertThat(report().path("offered_per_s").asDouble()).isBetween(250.0, 350.0);
-        assertThat(Shell.tallowpay("check", folder.resolve("a")).exitCode()).as("half a record").isEqualTo(2);
+        assertThat(Shell.tallowpay("check", folder.resolve("a")).exitCode())
+                .as("half a record")
+                .isEqualTo(2);
     }
 
     private static void skipIfUnsupported(Shell.Result drill) {

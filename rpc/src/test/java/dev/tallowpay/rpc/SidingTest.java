@@ -1,0 +1,105 @@
+package dev.tallowpay.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SidingTest {
+    private static final long MS = 1_000_000;
+
+    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private final List<Integer> started = new ArrayList<>();
+    private final Siding siding = new Siding(new Timers());
+
+    @Test
+    void callsThatAreAllEquallyLateAreNoBunch() {
+        assertThat(IntStream.range(0, 3_000)).noneMatch(ms -> siding.isBunched((400 + ms % 50) * MS, ms * MS));
+    }
+
+    @Test
+    void aLinkThatGetsQuickerDeliversABunch() {
+        assertThat(siding.isBunched(-10 * MS, 0)).isFalse();
+        assertThat(siding.isBunched(-20 * MS, 0)).isTrue();
+    }
+
+    @Test
+    void ofALongBacklogOnlyTheEndsGoStraightOn() {
+        assertThat(IntStream.range(0, 1_000).filter(ms -> siding.isBunched((1_000 - ms) * MS, 0)))
+                .containsExactlyElementsOf(IntStream.range(151, 850).boxed().toList());
+    }
+
+    @Test
+    void callsLeaveInOrderAndWithinTheShareForRetries() {
+        IntStream.range(0, 500).forEach(call -> siding.hold(() -> started.add(call)));
+
+        IntStream.range(0, 1_001).forEach(_ -> siding.onFirstAttempt());
+
+        assertThat(started).hasSize(150).isSorted();
+        assertThat(siding.occupied()).isTrue();
+    }
+
+    @Test
+    void quietTimesEarnNoCredit() {
+        IntStream.range(0, 1_000).forEach(_ -> siding.onFirstAttempt());
+        siding.hold(() -> started.add(1));
+
+        siding.onFirstAttempt();
+
+        assertThat(started).isEmpty();
+    }
+
+    @Test
+    void itIsBoundedAndEmptiesWithoutFirstAttempts() {
+        long held = IntStream.range(0, 10_000).filter(call -> siding.hold(() -> started.add(call))).count();
+        while (!timers.isEmpty()) {
+            timers.remove().run();
+        }
+
+        assertThat(held).isEqualTo(8_192).isEqualTo(started.size());
+        assertThat(siding.occupied()).isFalse();
+    }
+
+    private final class Timers implements Loop {
+        @Override
+        public void after(Duration delay, Runnable task) {
+            timers.add(task);
+        }
+
+        @Override
+        public long nanos() {
+            throw new AssertionError();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            throw new AssertionError();
+        }
+
+        @Override
+        public void every(Duration period, Runnable task) {
+            throw new AssertionError();
+        }
+
+        @Override
+        public void atEndOfTurn(Runnable action) {
+            throw new AssertionError();
+        }
+
+        @Override
+        public long previousPoll() {
+            throw new AssertionError();
+        }
+
+        @Override
+        public EventLoop netty() {
+            throw new AssertionError();
+        }
+    }
+}

@@ -1,11 +1,9 @@
 package dev.tallowpay.rpc;
 
 import dev.tallowpay.overload.InnerBudget;
-import dev.tallowpay.overload.StaleWorkFilter;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What a call must pass before a node starts its handler: the deadline, the {@link Siding} and the retry budget. */
 final class Door implements Service {
@@ -18,7 +16,9 @@ final class Door implements Service {
     Door(Node node, Service handler) {
         this.node = node;
         this.handler = handler;
-        this.sidings = Arrays.stream(Flow.values()).map(flow -> new Siding(node.loop())).toArray(Siding[]::new);
+        this.sidings = Arrays.stream(Flow.values())
+                .map(flow -> new Siding(node.loop()))
+                .toArray(Siding[]::new);
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop()))
                 .toArray(InnerBudget[]::new);

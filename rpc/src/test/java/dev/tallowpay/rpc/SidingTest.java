@@ -57,7 +57,9 @@ class SidingTest {
 
     @Test
     void itIsBoundedAndEmptiesWithoutFirstAttempts() {
-        long held = IntStream.range(0, 10_000).filter(call -> siding.hold(() -> started.add(call))).count();
+        long held = IntStream.range(0, 10_000)
+                .filter(call -> siding.hold(() -> started.add(call)))
+                .count();
         while (!timers.isEmpty()) {
             timers.remove().run();
         }

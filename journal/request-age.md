@@ -61,5 +61,8 @@ The limit for each connection missed, because the kernel goes on accepting conne
 had spread its backlog over dozens. More checkouts finish too: a gateway that wakes cannot know that it was the only one, and books
 returns over 75 s, while its callers' surveys do know.
 
+With all four frozen, on a shared machine, recovery took 0.1 s, but the refusals after the thaw still took 138 and 192 ms at p99
+in two runs (855 ms with the limit for each connection).
+
 A lone request, as on a device's own connection, is always answered, and so is HTTP/1.1. Pauses under 2 s are still refused one by
 one, since those callers get appointments. In both cases a refusal can take longer than 100 ms at high rates.

@@ -11,7 +11,7 @@ tell which.
 
 `SilenceModel` runs the real `Intention` for 20,000 calls/s against 10 s of dropped packets, with gateways that are otherwise
 infinitely fast. Each cell is the worst 1 s ratio of attempts to organic requests, then the share of timed-out calls that finish
-within 30 s. With 90 s of patience all finish, in every cell.
+within 30 s. With 90 s of patience all finished, in every cell. The table is from before the last change under "When all are silent".
 
 | Silent | Spread | Survey after the timeout | **Survey while overdue** |
 |---|---|---|---|
@@ -52,7 +52,21 @@ rule now divides by the gateways that replied. It gives 25 s when one of four or
 where the first rule finished 74% in the model but would have loaded the survivor with 20% retries.
 
 Resetting a woken gateway's backlog (see [request-age.md](request-age.md)) later raised the last row to 99.4%, at 1.146.
-With all four frozen, spreading alone came to 1.168.
+
+## When all are silent
+
+The same drill with all four frozen, one run each:
+
+| Design | Worst window, gateway tier | Pricing tier |
+|---|---|---|
+| Spread over 75 s; the woken gateways refuse their backlog | 1.168 | 1.168 |
+| 75 s; they reset it | **1.269** | 1.171 |
+| **100 s if no gateway replied; they reset it** | 1.194 | 1.141 |
+
+A refused backlog gives the last 2 s of callers tickets. After a reset they too return without one, 13% of organic traffic in place
+of 10%. At 350 requests/s a gateway, about half of those were turned away, booked, and came a second time. The longer span is a
+narrow pass, and callers with 90 s of patience now lose about one call in eight to a total silence. The better cure has not been
+built: a gateway could slow its appointment book by the retries that it sees arriving without a ticket.
 
 ## Connecting
 

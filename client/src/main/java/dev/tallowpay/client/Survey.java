@@ -21,6 +21,9 @@ public final class Survey {
 
     private static final int MAX_WITNESSES = 3;
 
+    /** A whole fleet's return would use all the retry budget, and whoever is then refused and booked comes twice. */
+    private static final double SILENT_FLEET_SHARE = 4.0 / 3;
+
     private final int[] witnesses;
     private int replies;
     private int refuge = -1;
@@ -59,6 +62,9 @@ public final class Survey {
      * replied. The callers of the silent ones land on the others, and must fit into those gateways' retry budgets.
      */
     double spanShare() {
+        if (replies == 0 && !equals(NONE)) {
+            return SILENT_FLEET_SHARE;
+        }
         int silent = 1 + witnesses.length - replies;
         return silent >= replies ? 1 : (double) silent / replies;
     }

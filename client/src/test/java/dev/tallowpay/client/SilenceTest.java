@@ -14,7 +14,7 @@ class SilenceTest {
     void howeverManyGatewaysAreSilentTheReturnFitsTheBound(Fault fault) {
         for (int gateways : new int[] {1, 2, 3, 6}) {
             for (int silent = 1; silent <= gateways; silent++) {
-                Figures figures = new SilenceModel(Design.SURVEY, fault, gateways, silent, 90, silent).run();
+                Figures figures = new SilenceModel(Design.SURVEY, fault, gateways, silent, 105, silent).run();
 
                 assertThat(figures.worstRatio())
                         .as("%d of %d", silent, gateways)
@@ -28,6 +28,8 @@ class SilenceTest {
     @EnumSource
     void theCallersOfOneSilentGatewayAllFinishWithinThirtySeconds(Fault fault) {
         assertThat(new SilenceModel(Design.SURVEY, fault, 40, 1, 30, 1).run().finished())
+                .isEqualTo(1);
+        assertThat(new SilenceModel(Design.SURVEY, fault, 2, 1, 90, 1).run().finished())
                 .isEqualTo(1);
         assertThat(new SilenceModel(Design.SPREAD, fault, 40, 1, 30, 1).run().finished())
                 .isLessThan(0.5);

@@ -39,7 +39,7 @@ public final class RetryPlan {
      * After silence from one of several servers. The fewer of them are silent, the fewer callers have to
      * come back, and the sooner they all can.
      *
-     * @param spanShare the part of {@link #SILENCE_SPAN} to use; above 0 and at most 1
+     * @param spanShare what to scale {@link #SILENCE_SPAN} by; above 0
      */
     public static OptionalLong afterSilence(double spanShare, long patienceNanos, RandomGenerator random) {
         long wait = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));

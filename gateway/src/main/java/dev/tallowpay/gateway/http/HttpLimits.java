@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -28,9 +30,14 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
 
     /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection takes about 5 KiB of it. */
     public static final HttpLimits DEFAULT = new HttpLimits(
-            (int) Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)),
+            (int) Math.min(Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)), openFileLimit() / 2),
             4_096,
             Math.min(64 << 20, HEAP_BYTES / 6),
             Duration.ofSeconds(120),
             Duration.ofSeconds(10));
+
+    /** Callers get half of it, so that the node can still accept, evict and dial. */
+    private static long openFileLimit() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+    }
 }

@@ -41,3 +41,9 @@ A hold alone also has to believe `Attempt: 1`, or it would punish our own client
 - We first meant to remember every key, answered ones too. That would throttle honest replays, which are how callers
   reconcile. The cost is a limit that docs/promises.md states: sending a key twice without waiting for a refusal is not
   recognised.
+- **The hold was first kept by each gateway alone, in memory.** The audit broke it twice on a real cluster. With one
+  gateway frozen and killed, the retries of what it had swallowed reached the other as new (1.23x at the store); with all
+  gateways restarted, none knew the earlier rate (1.46x). Gateways now report their demand along their row ten times a
+  second and hold the row's total, and each saves that total to a file. In the same model, seven such faults stay at
+  1.175 to 1.188. A blind ramp on a cold gateway was the other idea; we did not build it, because no one slope is both slow
+  enough for a quiet gateway and quick enough for a busy one.

@@ -2,6 +2,7 @@ package dev.tallowpay.node;
 
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -17,8 +18,8 @@ public interface Assembly {
     }
 
     /** Called on a gateway's loop. */
-    default Edge edge(Node node, double retryShare) {
-        return new CoordinatedEdge(node, retryShare);
+    default Edge edge(Node node, double retryShare, RateMemory memory) {
+        return new CoordinatedEdge(node, retryShare, memory);
     }
 
     default WorkObserver observer(Peer self) {

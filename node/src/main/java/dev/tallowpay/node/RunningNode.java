@@ -2,6 +2,7 @@ package dev.tallowpay.node;
 
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.gateway.admission.RateFile;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.Node;
@@ -78,7 +79,8 @@ final class RunningNode {
                         new InetSocketAddress(self.address().getAddress(), config.httpPort()),
                         Files.readAllBytes(config.tokenKey()),
                         tls == null ? null : TlsContexts.gateway(tls));
-                yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare()));
+                var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
+                yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare(), memory));
             }
             case PRICING -> PricingRole::start;
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());

@@ -30,7 +30,7 @@ public interface Arrival {
 
     /**
      * Whether the request settles the fate of an earlier one. Its caller has no other way to learn that,
-     * so it is never taken for a retry unless it says so.
+     * so it is neither taken for a retry nor sent to the back of the book, unless it counts its attempts.
      */
     default boolean endsDoubt() {
         return false;

@@ -23,16 +23,20 @@ public final class Reception {
     private final Clock clock;
     private final IntentionSet unanswered;
     private final TicketOffice tickets;
-    private final SurgeHold surgeHold;
+    private final SurgeHold unmarkedHold;
+
+    /** Callers who mark their retries can surge only with late copies, which come to where they were sent. */
+    private final SurgeHold markedHold;
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
-    public Reception(Clock clock, IntentionSet unanswered) {
+    public Reception(Clock clock, IntentionSet unanswered, SurgeHold unmarkedHold) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
-        this.surgeHold = new SurgeHold(clock);
+        this.unmarkedHold = unmarkedHold;
+        this.markedHold = new SurgeHold(clock, 0);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
@@ -48,7 +52,7 @@ public final class Reception {
         if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
             return Visit.WALK_IN;
         }
-        return surgeHold.isSurge() ? Visit.WALK_IN : Visit.FIRST;
+        return (attempt.number() == 0 ? unmarkedHold : markedHold).isSurge() ? Visit.WALK_IN : Visit.FIRST;
     }
 
     /** A first attempt funds its path's budget, and a retry spends it. */
@@ -71,6 +75,9 @@ public final class Reception {
 
     /** For an attempt that ends without an answer. */
     public Hint seeOff(Arrival attempt, Visit visit, RetryPath path) {
+        if (attempt.number() == 0 && attempt.endsDoubt()) {
+            return new Hint(SHORTEST_HINT_NANOS, null);
+        }
         // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
         boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
         if (attempt.keyed() || attempt.number() == 0) {

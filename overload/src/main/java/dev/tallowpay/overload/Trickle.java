@@ -2,8 +2,8 @@ package dev.tallowpay.overload;
 
 /** A token bucket that time fills: the small allowance that keeps a quiet service usable. Not thread-safe. */
 public final class Trickle {
-    private final double perNano;
-    private final double depth;
+    private double perNano;
+    private double depth;
     private double tokens;
     private long filledAt;
 
@@ -14,9 +14,20 @@ public final class Trickle {
         this.filledAt = now;
     }
 
-    public boolean tryTake(long now) {
+    /** Changes the rate and the depth from now on. */
+    void adjust(double perSecond, double newDepth, long now) {
+        fill(now);
+        perNano = perSecond / 1e9;
+        depth = newDepth;
+    }
+
+    private void fill(long now) {
         tokens = Math.min(depth, tokens + (now - filledAt) * perNano);
         filledAt = now;
+    }
+
+    public boolean tryTake(long now) {
+        fill(now);
         if (tokens < 1) {
             return false;
         }

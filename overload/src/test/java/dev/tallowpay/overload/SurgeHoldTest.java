@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class SurgeHoldTest {
     private final Timeline time = new Timeline();
-    private final SurgeHold hold = new SurgeHold(time);
+    private final SurgeHold hold = new SurgeHold(time, 0);
     private final int[] passed = new int[30];
 
     @Test

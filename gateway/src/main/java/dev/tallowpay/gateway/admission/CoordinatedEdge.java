@@ -34,13 +34,15 @@ public final class CoordinatedEdge implements Edge {
     private final StaleWorkFilter staleWork;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
-    public CoordinatedEdge(Node node, double retryShare) {
+    public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
         loop = node.loop();
         observer = node.observer();
         pricing = node.dependency(Tier.PRICING);
         metrics = new EdgeMetrics(node.metrics());
         paths = new Paths(loop, node.roster().shards(), retryShare, metrics);
-        reception = new Reception(loop, new UnansweredIntentions(node));
+        var neighbours = new Neighbours(node);
+        reception = new Reception(
+                loop, new UnansweredIntentions(loop, neighbours), UnmarkedTraffic.watch(loop, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
     }
 

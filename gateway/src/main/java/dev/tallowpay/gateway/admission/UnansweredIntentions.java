@@ -1,51 +1,40 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.admission.Neighbours.Topic;
 import dev.tallowpay.overload.IntentionSet;
 import dev.tallowpay.overload.RecentHashes;
-import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Peer;
-import dev.tallowpay.rpc.Tier;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The intentions that any gateway has lately left without an answer, by which an unmarked retry is
  * recognised wherever it lands. While all is well the set is empty and nothing is sent.
  *
- * <p>Gateways stand in a square. News goes along the origin's row, and from there down each column, so
- * 160 gateways need 24 links each. It is best effort: a lost digest lets one retry pass as new.
+ * <p>News goes along the origin's row, and from there down each column. A lost digest lets one retry
+ * pass as new.
  */
 final class UnansweredIntentions implements IntentionSet {
     private static final int REMEMBERED = 1 << 20;
-    private static final int LARGEST_SINGLE_ROW = 8;
     private static final Duration GATHER = Duration.ofMillis(20);
     private static final int MAX_DIGEST_BYTES = 1 << 16;
 
-    private final Node node;
+    private final Loop loop;
+    private final Neighbours neighbours;
     private final RecentHashes hashes;
     private final Digest alongRow;
     private final Digest downColumn;
 
-    UnansweredIntentions(Node node) {
-        this.node = node;
-        this.hashes = new RecentHashes(REMEMBERED, node.loop());
-        List<Peer> gateways = node.roster().tier(Tier.GATEWAY);
-        int count = gateways.size();
-        int self = node.self().index();
-        int width = count <= LARGEST_SINGLE_ROW ? count : (int) Math.ceil(Math.sqrt(count));
-        int rowStart = self - self % width;
-        // The last row may be short; the first row stands in for its missing places.
-        IntStream row = IntStream.range(0, width).map(column -> rowStart + column < count ? rowStart + column : column);
-        IntStream column = IntStream.iterate(self % width, index -> index < count, index -> index + width);
-        alongRow = new Digest(
-                true, row.filter(index -> index != self).mapToObj(gateways::get).toList());
-        downColumn = new Digest(
-                false,
-                column.filter(index -> index != self).mapToObj(gateways::get).toList());
-        node.messenger().onMessage((from, message) -> receive(ByteBuffer.wrap(message)));
+    UnansweredIntentions(Loop loop, Neighbours neighbours) {
+        this.loop = loop;
+        this.neighbours = neighbours;
+        hashes = new RecentHashes(REMEMBERED, loop);
+        alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn());
+        downColumn = new Digest(Topic.INTENTIONS, neighbours.column());
+        neighbours.listen(Topic.INTENTIONS_TO_PASS_ON, (from, digest) -> receive(digest, true));
+        neighbours.listen(Topic.INTENTIONS, (from, digest) -> receive(digest, false));
     }
 
     @Override
@@ -67,8 +56,7 @@ final class UnansweredIntentions implements IntentionSet {
         hashes.remove(intention);
     }
 
-    private void receive(ByteBuffer digest) {
-        boolean passOn = digest.get() == 1;
+    private void receive(ByteBuffer digest, boolean passOn) {
         while (digest.hasRemaining()) {
             long intention = digest.getLong();
             hashes.add(intention);
@@ -78,14 +66,15 @@ final class UnansweredIntentions implements IntentionSet {
         }
     }
 
-    /** A flag byte, and the hashes gathered since the last one was sent. */
+    /** The hashes gathered since the last message to some neighbours. */
     private final class Digest {
+        private final Topic topic;
         private final List<Peer> readers;
         private final ByteBuffer gathered = ByteBuffer.allocate(MAX_DIGEST_BYTES);
 
-        Digest(boolean passOn, List<Peer> readers) {
+        Digest(Topic topic, List<Peer> readers) {
+            this.topic = topic;
             this.readers = readers;
-            gathered.put((byte) (passOn ? 1 : 0));
             send(); // Opens the links before they are needed.
         }
 
@@ -93,19 +82,17 @@ final class UnansweredIntentions implements IntentionSet {
             if (readers.isEmpty()) {
                 return;
             }
-            if (gathered.remaining() < Long.BYTES) {
+            if (!gathered.hasRemaining()) {
                 send();
             }
-            if (gathered.position() == 1) {
-                node.loop().after(GATHER, this::send);
+            if (gathered.position() == 0) {
+                loop.after(GATHER, this::send);
             }
             gathered.putLong(intention);
         }
 
         private void send() {
-            byte[] message = Arrays.copyOf(gathered.array(), gathered.position());
-            gathered.position(1);
-            readers.forEach(reader -> node.messenger().send(reader, message));
+            neighbours.send(readers, topic, gathered);
         }
     }
 }

@@ -31,7 +31,9 @@ class CoordinatedEdgeTest {
     private final int[] organic = new int[1200];
     private final Tally ours = new Tally();
     private final Tally rude = new Tally();
-    private boolean cutOff;
+
+    /** Gateways with a lower index swallow what they are sent. */
+    private int cutOff;
 
     @ParameterizedTest
     @CsvSource({"UNMARKED,4", "UNMARKED,11", "ALWAYS_FIRST,4", "MARKED_WITH_OLD_TICKET,4"})
@@ -49,17 +51,20 @@ class CoordinatedEdgeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4", "10"})
-    void retriesOfRequestsThatNoGatewaySawStayUnderTheBoundToo(int seconds) {
+    @CsvSource({"4,4,false", "10,4,false", "4,4,true", "10,4,true", "3,2,false", "10,1,false", "10,2,true"})
+    void retriesOfRequestsThatNoGatewaySawStayUnderTheBoundToo(int seconds, int silent, boolean restarted) {
         var bench = new EdgeBench(4);
         arrive(bench, 4, Manner.UNMARKED, false);
         bench.runUntil(10 * SECOND);
-        cutOff = true;
+        cutOff = silent;
         bench.runUntil((10 + seconds) * SECOND);
-        cutOff = false;
+        cutOff = 0;
+        IntStream.range(0, restarted ? silent : 0).forEach(bench::restart);
         bench.runUntil(50 * SECOND);
 
         assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        int back = 10 * (10 + seconds + 3);
+        assertThat(Arrays.stream(bench.forwarded, back, back + 10).sum()).isGreaterThan((int) (0.9 * 4 * PER_GATEWAY));
     }
 
     @ParameterizedTest
@@ -87,7 +92,7 @@ class CoordinatedEdgeTest {
         bench.after(Duration.ofNanos((long) (random.nextExponential() * SECOND / (PER_GATEWAY * gateways))), () -> {
             organic[(int) (bench.nanos() * 10 / SECOND)]++;
             long givesUpAt = bench.nanos() + PATIENCE;
-            boolean hit = bench.down || cutOff;
+            boolean hit = bench.down || cutOff > 0;
             if (mixed && random.nextBoolean()) {
                 ours.hit += hit ? 1 : 0;
                 sendOurs(bench, random.nextInt(gateways), random.nextLong(), 1, givesUpAt, null, hit);
@@ -117,7 +122,8 @@ class CoordinatedEdgeTest {
         if (tries > 30) {
             return;
         }
-        if (cutOff) {
+        int gateway = random.nextInt(gateways);
+        if (gateway < cutOff) {
             bench.after(Duration.ofSeconds(1), () -> sendRude(bench, gateways, manner, key, tries + 1, null, hit));
             return;
         }
@@ -126,22 +132,14 @@ class CoordinatedEdgeTest {
             case ALWAYS_FIRST -> 1;
             case MARKED_WITH_OLD_TICKET -> tries;
         };
-        bench.checkOut(
-                random.nextInt(gateways),
-                key,
-                number,
-                0,
-                manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null,
-                verdict -> {
-                    if (verdict.reply() instanceof Reply.Answer) {
-                        rude.finished += hit ? 1 : 0;
-                    } else {
-                        String kept = ticket == null ? verdict.ticket() : ticket;
-                        bench.after(
-                                Duration.ofSeconds(1),
-                                () -> sendRude(bench, gateways, manner, key, tries + 1, kept, hit));
-                    }
-                });
+        bench.checkOut(gateway, key, number, 0, manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null, verdict -> {
+            if (verdict.reply() instanceof Reply.Answer) {
+                rude.finished += hit ? 1 : 0;
+            } else {
+                String kept = ticket == null ? verdict.ticket() : ticket;
+                bench.after(Duration.ofSeconds(1), () -> sendRude(bench, gateways, manner, key, tries + 1, kept, hit));
+            }
+        });
     }
 
     private double worstRatio(EdgeBench bench) {

@@ -55,7 +55,7 @@ final class EdgeBench implements Loop {
                         i -> i < count ? new Peer(Tier.GATEWAY, i, address) : new Peer(Tier.STORE, i - count, address))
                 .toList());
         roster.tier(Tier.GATEWAY).forEach(peer -> gateways.add(new Gateway(peer)));
-        gateways.forEach(gateway -> edges.add(new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE)));
+        gateways.forEach(gateway -> edges.add(gateway.start()));
     }
 
     void checkOut(
@@ -107,6 +107,16 @@ final class EdgeBench implements Loop {
                         done);
     }
 
+    /** Replaces a gateway that has had no traffic for a while by a new process, which finds what the old one saved. */
+    void restart(int index) {
+        Gateway old = gateways.get(index);
+        var fresh = new Gateway(old.self);
+        fresh.savedRate = old.savedRate;
+        fresh.savedAt = old.savedAt;
+        gateways.set(index, fresh);
+        edges.set(index, fresh.start());
+    }
+
     void runUntil(long nanos) {
         for (Event next = events.peek(); next != null && next.at <= nanos; next = events.peek()) {
             events.remove();
@@ -143,7 +153,10 @@ final class EdgeBench implements Loop {
 
     @Override
     public void every(Duration period, Runnable task) {
-        throw new UnsupportedOperationException();
+        after(period, () -> {
+            task.run();
+            every(period, task);
+        });
     }
 
     @Override
@@ -151,13 +164,32 @@ final class EdgeBench implements Loop {
         throw new UnsupportedOperationException();
     }
 
-    private final class Gateway implements Node, Messenger {
+    private final class Gateway implements Node, Messenger, RateMemory {
+        private double savedRate;
+        private long savedAt;
         private final Peer self;
         private final PrometheusRegistry metrics = new PrometheusRegistry();
         private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
 
         Gateway(Peer self) {
             this.self = self;
+        }
+
+        Edge start() {
+            return new CoordinatedEdge(this, RetryBudget.MAX_SHARE, this);
+        }
+
+        @Override
+        public void recall(BiConsumer<Double, Duration> found) {
+            if (savedRate > 0) {
+                found.accept(savedRate, Duration.ofNanos(now - savedAt));
+            }
+        }
+
+        @Override
+        public void save(double perSecond) {
+            savedRate = perSecond;
+            savedAt = now;
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.tallowpay.overload.RateMeter;
 import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
+import dev.tallowpay.overload.SurgeHold;
 import dev.tallowpay.overload.Visit;
 
 /** Keeps the retry budget and the appointment book, as a Tallowpay gateway does. */
@@ -17,7 +18,7 @@ final class EdgeDesk implements Desk {
     private final RetryPath path;
 
     EdgeDesk(double share, Clock clock) {
-        reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)));
+        reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)), new SurgeHold(clock, 0));
         path = new RetryPath(clock, new RateMeter(clock.nanos()), share);
     }
 

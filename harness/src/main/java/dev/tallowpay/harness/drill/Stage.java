@@ -49,7 +49,7 @@ final class Stage implements AutoCloseable {
         List<String> flags = new HarnessSettings(policy, clock, Files.createDirectories(part.nodes())).jvmOptions();
         // Real devices have CPUs of their own, so the generator must not starve among hundreds of nodes. Linux
         // may share CPU out by session first, and then niceness only counts within the generator's session.
-        boolean crowded = cluster.localSlots().size() > 2 * Runtime.getRuntime().availableProcessors();
+        boolean crowded = cluster.localSlots().size() > Runtime.getRuntime().availableProcessors();
         this.fleet = new Fleet(
                 cluster,
                 node -> new Launch(

@@ -20,6 +20,9 @@ final class JvmCommand {
             "-XX:+UseCompactObjectHeaders",
             "-Xss512k",
             "-XX:-UsePerfData",
+            // The compiler would leave out branches never taken, and throw the code away at the first refusal.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",

@@ -1,12 +1,10 @@
 package dev.tallowpay.domain;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Found;
@@ -82,27 +80,18 @@ public record Exchange(Call call, Request request, Service store, Consumer<Reply
         });
     }
 
-    /** Parses bytes that a tier gave the store earlier. */
-    public static <M> M stored(Parser<M> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("malformed stored value", e);
-        }
-    }
-
     private void decided(Decision decision, BiConsumer<Response.Builder, Decision> applied) {
         Response.Builder response =
                 Response.newBuilder().setReplayed(decision.getReplayed()).setRequestId(decision.getRequestId());
         switch (decision.getState()) {
             case APPLIED -> applied.accept(response, decision);
-            case DECLINED -> response.setDecline(stored(Decline.parser(), decision.getResult()));
+            case DECLINED -> response.setDecline(Trusted.parse(Decline.parser(), decision.getResult()));
             case CLOSED -> response.setDecline(Decline.newBuilder().setReason(Decline.Reason.KEY_CLOSED));
-            case OPEN -> response.setRejection(stored(Rejection.parser(), decision.getResult()));
+            case OPEN -> response.setRejection(Trusted.parse(Rejection.parser(), decision.getResult()));
             case MISMATCH ->
                 response.clear().setRejection(Rejection.newBuilder().setReason(Rejection.Reason.KEY_REUSED));
             case BACKLOGGED -> {
-                // Not OVERLOADED: one destination is behind, and the caller's shard is fine.
+                // Not OVERLOADED: the shard still has room for other callers' writes.
                 refuse(Cause.UNFAIR);
                 return;
             }

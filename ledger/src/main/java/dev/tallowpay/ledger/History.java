@@ -8,6 +8,7 @@ import dev.tallowpay.domain.Ops;
 import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Read;
@@ -68,7 +69,7 @@ final class History {
         Events.Builder events = Events.newBuilder();
         long position = page.getAfter();
         for (ByteString entry : found.getEntriesList()) {
-            Event event = Exchange.stored(Event.parser(), entry);
+            Event event = Trusted.parse(Event.parser(), entry);
             if (wanted.test(event)) {
                 if (events.getEventsCount() == page.getLimit()) {
                     break;

@@ -1,13 +1,11 @@
 package dev.tallowpay.overload;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.BitSet;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Issues the proof of an appointment: a signed ticket, good once, for one intention and one time.
@@ -35,12 +33,7 @@ public final class TicketOffice {
         this.openedAt = clock.nanos();
         byte[] key = new byte[32];
         new SecureRandom().nextBytes(key);
-        try {
-            mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(key, "HmacSHA256"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every Java platform has HmacSHA256", e);
-        }
+        mac = Hmac.sha256(key);
     }
 
     public synchronized String issue(long intention, long waitNanos) {

@@ -52,7 +52,7 @@ abstract class Connection extends ByteToMessageDecoder {
 
     /** False while the peer is far behind with reading, and once the socket has closed. */
     final boolean writable() {
-        return channel.isWritable();
+        return channel.bytesBeforeUnwritable() > (gathered == null ? 0 : gathered.readableBytes());
     }
 
     final void send(Frame frame) {

@@ -1,11 +1,10 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Hmac;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Mutual proof of the cluster's secret: hello with a nonce, the callee's proof with a second nonce,
@@ -25,12 +24,7 @@ final class Handshake {
     private final Mac mac;
 
     Handshake(byte[] secret) {
-        try {
-            mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(secret, "HmacSHA256"));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every Java platform has HmacSHA256", e);
-        }
+        mac = Hmac.sha256(secret);
     }
 
     byte[] nonce() {

@@ -87,6 +87,11 @@ final class Incoming extends Connection {
                                 loop.nanos(),
                                 feedback.queuedNanos(),
                                 (float) feedback.retryShare(),
-                                reply)));
+                                bounded(reply))));
+    }
+
+    /** Answers can be far larger than calls, so those for a caller that has stopped reading must not pile up. */
+    private Reply bounded(Reply reply) {
+        return reply instanceof Reply.Answer && !writable() ? new Reply.Unknown(Cause.OVERLOADED) : reply;
     }
 }

@@ -1,5 +1,7 @@
 package dev.tallowpay.rpc;
 
+import io.netty.channel.ChannelException;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * keeps dialling afresh, and takes whichever connection speaks first.
  */
 final class Link {
+    private static final System.Logger LOG = System.getLogger(Link.class.getName());
     private static final long REDIAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SILENCE_BEFORE_DIAL_NANOS = Duration.ofMillis(400).toNanos();
     private static final long HANDSHAKE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -59,7 +62,7 @@ final class Link {
         if (current != null) {
             current.tick(now, awakeNanos);
         }
-        if (current != null && current.heartbeat().unansweredNanos() < SILENCE_BEFORE_DIAL_NANOS) {
+        if (currentSpeaks()) {
             lastWorkedAt = now;
             abandonDial();
         } else if (dialling != null) {
@@ -67,12 +70,16 @@ final class Link {
                 abandonDial();
             }
         } else if (now - dialledAt >= (now - lastWorkedAt > LONG_GONE_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
-            dialledAt = now;
-            dialling = dialer.apply(this);
+            dial(now);
         }
     }
 
     void established(Outgoing connection, long now) {
+        if (currentSpeaks()) {
+            // The peer was only paused, and the calls on the old connection are about to be answered.
+            connection.close();
+            return;
+        }
         Outgoing replaced = current;
         current = connection;
         dialling = null;
@@ -89,6 +96,20 @@ final class Link {
         } else if (connection.equals(dialling)) {
             dialling = null;
             firstDial = false;
+        }
+    }
+
+    private boolean currentSpeaks() {
+        return current != null && current.heartbeat().unansweredNanos() < SILENCE_BEFORE_DIAL_NANOS;
+    }
+
+    private void dial(long now) {
+        dialledAt = now;
+        try {
+            dialling = dialer.apply(this);
+        } catch (ChannelException noSocket) {
+            firstDial = false;
+            LOG.log(Level.WARNING, "cannot open a socket to " + peer.name(), noSocket);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tallowpay.rpc;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 
@@ -12,13 +11,8 @@ public sealed interface Reply {
             return new Answer(message.toByteArray());
         }
 
-        /** Parses the body. Peers are authenticated, so a malformed one is a bug. */
         public <M> M as(Parser<M> parser) {
-            try {
-                return parser.parseFrom(body);
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException("malformed answer", e);
-            }
+            return Trusted.parse(parser, body);
         }
     }
 

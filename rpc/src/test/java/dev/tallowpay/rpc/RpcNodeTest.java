@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallowpay.overload.Deadline;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,54 @@ class RpcNodeTest {
 
         assertThat(reply).isEqualTo(new Reply.Unknown(Cause.EXPIRED));
         assertThat(started).hasValue(0);
+    }
+
+    @Test
+    void aCallSurvivesAPauseThatWasLongEnoughForASecondDial() {
+        RpcNode pricing = cluster.start(Tier.PRICING, 0);
+        serve(
+                pricing,
+                (call, done) ->
+                        pricing.loop().after(Duration.ofMillis(call.body().length), () -> ECHO.call(call, done)));
+        awaitAnswer();
+
+        for (int i = 0; i < 3; i++) {
+            pricing.loop()
+                    .execute(() -> LockSupport.parkNanos(Duration.ofMillis(800).toNanos()));
+            assertThat(call(gateway, context(gateway, Duration.ofSeconds(10)), new byte[30]))
+                    .isInstanceOf(Reply.Answer.class);
+        }
+    }
+
+    @Test
+    void answersDoNotPileUpForACallerThatHasStoppedReading() {
+        int calls = 100;
+        var served = new CountDownLatch(calls);
+        serve(cluster.start(Tier.PRICING, 0), (call, done) -> {
+            done.accept(new Reply.Answer(new byte[call.body().length << 20]));
+            if (call.body().length > 0) {
+                served.countDown();
+            }
+        });
+        awaitAnswer();
+        List<Reply> replies = new CopyOnWriteArrayList<>();
+        var resume = new CompletableFuture<Boolean>();
+        gateway.loop().execute(() -> {
+            // Background calls, which no door sheds for having waited.
+            var context =
+                    CallContext.of(Flow.SETTLEMENT, Deadline.after(Duration.ofSeconds(30), gateway.loop()), Trace.NONE);
+            for (int i = 0; i < calls; i++) {
+                gateway.dependency(Tier.PRICING).call(new Call(context, 0, new byte[1]), replies::add);
+            }
+            gateway.loop().atEndOfTurn(resume::join);
+        });
+        await().until(() -> served.getCount() == 0);
+        resume.complete(true);
+        await().until(() -> replies.size() == calls);
+
+        assertThat(replies)
+                .filteredOn(new Reply.Unknown(Cause.OVERLOADED)::equals)
+                .hasSizeBetween(calls / 2, calls - 1);
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.pricing.PricingSettings;
+import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Peer;
@@ -24,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -171,11 +171,7 @@ final class World implements AutoCloseable {
     @Override
     public void close() throws IOException {
         shards.forEach(Shard::close);
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        }
+        Folders.delete(folder);
     }
 
     private Member startPricing(int index, PricingSettings settings) {

@@ -27,6 +27,10 @@ import java.util.function.Consumer;
 final class Applier {
     private static final Reply FENCED = new Reply.Refused(Cause.EXPIRED);
     private static final Reply IN_SNAPSHOT = new Reply.Unknown(Cause.UNAVAILABLE);
+    private static final Reply NO_ROOM = new Reply.Refused(Cause.OVERLOADED);
+
+    /** For the reads of one job. The backlog counts only requests, whose answers can be a thousand times as long. */
+    private static final int ANSWER_BYTES = 4 << 20;
 
     /**
      * A committed entry.
@@ -71,12 +75,23 @@ final class Applier {
                 apply(committed, replies);
             }
             long now = Math.max(logTimeMillis, state.appliedTimeMillis());
-            for (Request read : reads) {
-                replies.add(new Reply.Answer(state.read(read.call().body(), now)));
-            }
+            answer(reads, now, replies);
             progress = progressOf(state, progress.hasRoom());
             done.accept(replies);
         });
+    }
+
+    private void answer(List<Request> reads, long logTimeMillis, List<Reply> replies) {
+        int bytes = 0;
+        for (Request read : reads) {
+            if (bytes >= ANSWER_BYTES) {
+                replies.add(NO_ROOM);
+            } else {
+                byte[] answer = state.read(read.call().body(), logTimeMillis);
+                bytes += answer.length;
+                replies.add(new Reply.Answer(answer));
+            }
+        }
     }
 
     private void apply(Committed committed, List<Reply> replies) {

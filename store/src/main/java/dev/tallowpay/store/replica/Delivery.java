@@ -14,6 +14,9 @@ final class Delivery {
     private static final int JOB_BYTES = 512 << 10;
     private static final int JOB_ENTRIES = 4_096;
 
+    /** A job holds its answers until it ends, and those of one entry can reach a few MiB. */
+    private static final int AWAITED_JOB_ENTRIES = 16;
+
     /** One runs while the next waits. Meanwhile work gathers in the log, and so into larger jobs. */
     private static final int MAX_JOBS = 2;
 
@@ -85,7 +88,8 @@ final class Delivery {
 
     private List<Applier.Committed> takeEntries(long commit) {
         List<Applier.Committed> entries = new ArrayList<>();
-        for (Entry entry : log.read(delivered + 1, Math.min(commit, delivered + JOB_ENTRIES), JOB_BYTES)) {
+        int most = writes.anyProposed() ? AWAITED_JOB_ENTRIES : JOB_ENTRIES;
+        for (Entry entry : log.read(delivered + 1, Math.min(commit, delivered + most), JOB_BYTES)) {
             delivered++;
             entries.add(new Applier.Committed(delivered, entry, writes.take(delivered, entry.getTerm())));
         }

@@ -93,6 +93,7 @@ final class Intake {
     }
 
     void startRound() {
+        writes.refuseExpired(loop.nanos());
         Applier.Progress progress = applier.progress();
         if (clock == null && raft.serving() && progress.applied().index() >= raft.openingIndex()) {
             ledTerm = raft.term();

@@ -1,10 +1,10 @@
 package dev.tallowpay.store.replica;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Trusted;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -39,16 +39,8 @@ final class Peers {
         node.messenger().onMessage((peer, bytes) -> {
             int from = replicas.indexOf(peer);
             if (from >= 0) {
-                receiver.accept(from, parse(bytes));
+                receiver.accept(from, Trusted.parse(Message.parser(), bytes));
             }
         });
-    }
-
-    private static Message parse(byte[] bytes) {
-        try {
-            return Message.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("malformed message from a replica", e);
-        }
     }
 }

@@ -21,7 +21,7 @@ final class Writes {
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
     /** More would not make a slow disk faster, and would leave more writes unknown when a leader fails. */
-    private static final int MAX_UNCOMMITTED_ENTRIES = 4;
+    static final int MAX_UNCOMMITTED_ENTRIES = 4;
 
     private record Proposal(long index, long term, List<Request> requests) {}
 
@@ -114,6 +114,18 @@ final class Writes {
         return next != null && next.index() == index && next.term() == term
                 ? proposed.removeFirst().requests()
                 : List.of();
+    }
+
+    boolean anyProposed() {
+        return !proposed.isEmpty();
+    }
+
+    /** While the log takes nothing, expired writes would otherwise fill the backlog, and shut out reads too. */
+    void refuseExpired(long now) {
+        while (!waiting.isEmpty() && waiting.getFirst().expiredAt(now)) {
+            passedOver = Math.max(0, passedOver - 1);
+            backlog.refuse(nextWaiting(), Cause.EXPIRED);
+        }
     }
 
     void refuseWaiting() {

@@ -46,13 +46,13 @@ final class OnceKeys {
 
     Decision lookUp(Owner owner, String key) {
         KeyRecord record = find(owner, key);
-        return record == null ? Decision.getDefaultInstance() : replayOf(record);
+        return record == null ? Decision.getDefaultInstance() : stateOf(record);
     }
 
     Decision close(Owner owner, KeyRef key) {
         KeyRecord record = find(owner, key.getKey());
         if (record != null) {
-            return replayOf(record);
+            return stateOf(record);
         }
         Decision closed = Decision.newBuilder()
                 .setState(Decision.State.CLOSED)
@@ -111,6 +111,11 @@ final class OnceKeys {
                         .setDecision(decision.toByteString())
                         .build()
                         .toByteArray());
+    }
+
+    /** The reads are left out: they can be long, and only a replay needs them. */
+    private static Decision stateOf(KeyRecord record) {
+        return replayOf(record).toBuilder().clearFound().build();
     }
 
     private static Decision replayOf(KeyRecord record) {

@@ -46,7 +46,7 @@ final class Outbox {
     }
 
     Pulled pull(Pull pull, long nowMillis) {
-        if (pull.getRank() <= bestRank || nowMillis - bestRankSeenMillis > RANK_MEMORY_MILLIS) {
+        if (pull.getRank() <= bestRank || Math.abs(nowMillis - bestRankSeenMillis) > RANK_MEMORY_MILLIS) {
             bestRank = pull.getRank();
             bestRankSeenMillis = nowMillis;
         }
@@ -63,7 +63,7 @@ final class Outbox {
                         .setSource(shard.number())
                         .setDestination(destination)
                         .setFirstSequence(stream.acknowledgedThrough() + 1)
-                        .addAllSends(stream.lease(nowMillis + Integer.toUnsignedLong(pull.getLeaseMillis())))
+                        .addAllSends(stream.lease(nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis())))
                         .build();
                 bytes += parcel.getSerializedSize();
                 pulled.addParcels(parcel);

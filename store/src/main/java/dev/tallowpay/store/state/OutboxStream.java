@@ -17,6 +17,7 @@ final class OutboxStream {
     private final Feed feed;
     private long oldestTimeMillis = UNKNOWN;
     private long leasedThrough;
+    private long leaseStartMillis;
     private long leaseEndMillis;
 
     OutboxStream(Feed feed) {
@@ -50,15 +51,17 @@ final class OutboxStream {
         feed.append(send.toBuilder().setLogTimeMillis(nowMillis).build().toByteString());
     }
 
+    /** A new term resumes log time from the last entry, which may be long before a lease of an earlier term. */
     boolean isLeased(long nowMillis) {
-        return acknowledgedThrough() < leasedThrough && nowMillis < leaseEndMillis;
+        return acknowledgedThrough() < leasedThrough && leaseStartMillis <= nowMillis && nowMillis < leaseEndMillis;
     }
 
     /** The oldest page of sends. The stream is leased until they are acknowledged or the time is up. */
-    List<ByteString> lease(long untilMillis) {
+    List<ByteString> lease(long nowMillis, long millis) {
         List<ByteString> sends = feed.read(acknowledgedThrough(), StoreLimits.PAGE_ITEMS);
         leasedThrough = acknowledgedThrough() + sends.size();
-        leaseEndMillis = untilMillis;
+        leaseStartMillis = nowMillis;
+        leaseEndMillis = nowMillis + millis;
         return sends;
     }
 

@@ -56,6 +56,7 @@ final class Shard {
         }
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
         owners.saveIfMany();
+        transactions.beginEntry();
         keys.forgetDue(logTimeMillis);
     }
 

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorted keys and values: the database, seen through the buffer being flushed and the one being filled. */
 final class Table {
+    /** A scan sorts this many buffered keys at a time. After an import, one range can hold a whole buffer's. */
+    private static final int SCAN_STEP_KEYS = 256;
+
     private final Database database;
     private final int bufferBytes;
     private WriteBuffer filling;
@@ -41,19 +44,24 @@ final class Table {
     void scan(byte[] prefix, byte[] from, Visitor visitor) {
         byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
         byte[] end = StorageKeys.endOf(prefix);
-        if (Arrays.compareUnsigned(start, end) >= 0) {
-            return;
+        boolean wantsMore = true;
+        while (wantsMore && Arrays.compareUnsigned(start, end) < 0) {
+            NavigableMap<byte[], Write> buffered = WriteBuffer.newSortedMap();
+            flushing.collect(start, end, SCAN_STEP_KEYS, buffered);
+            filling.collect(start, end, SCAN_STEP_KEYS, buffered);
+            byte[] until = buffered.size() < SCAN_STEP_KEYS ? end : StorageKeys.successor(buffered.lastKey());
+            wantsMore = merge(start, until, buffered, visitor);
+            start = until;
         }
-        NavigableMap<byte[], Write> buffered = WriteBuffer.newSortedMap();
-        flushing.collect(start, end, buffered);
-        filling.collect(start, end, buffered);
+    }
+
+    /** Returns false if the visitor stopped it. */
+    private boolean merge(byte[] start, byte[] end, NavigableMap<byte[], Write> buffered, Visitor visitor) {
         boolean wantsMore = database.scan(start, end, (key, value) -> {
             boolean overwritten = buffered.containsKey(key);
             return drain(buffered.headMap(key, true), visitor) && (overwritten || visitor.visit(key, value));
         });
-        if (wantsMore) {
-            drain(buffered, visitor);
-        }
+        return wantsMore && drain(buffered, visitor);
     }
 
     boolean isBufferFull() {

@@ -10,11 +10,15 @@ final class Transactions {
     private static final Decision BACKLOGGED =
             Decision.newBuilder().setState(Decision.State.BACKLOGGED).build();
 
+    /** A short command can ask for long reads, and an entry that filled the heap would do so at every restart. */
+    private static final int FOUND_BYTES_PER_ENTRY = 1 << 20;
+
     private final ShardId shard;
     private final Owners owners;
     private final OnceKeys keys;
     private final Mutations mutations;
     private final Outbox outbox;
+    private int foundBytes;
 
     Transactions(ShardId shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox) {
         this.shard = shard;
@@ -24,18 +28,35 @@ final class Transactions {
         this.outbox = outbox;
     }
 
+    void beginEntry() {
+        foundBytes = 0;
+    }
+
     Decision decide(Transaction transaction, long nowMillis) {
         Owner owner = owners.forWriting(transaction.getOwner());
         Decision replay = transaction.hasOnce() ? keys.replay(owner, transaction.getOnce()) : null;
         if (replay != null) {
-            return replay;
+            return replay.getFoundCount() > 0 && entryIsFull() ? BACKLOGGED : counted(replay);
         }
         for (Branch branch : transaction.getBranchesList()) {
             if (Reads.allHold(owner, branch.getConditionsList())) {
-                return take(branch, transaction, owner, nowMillis);
+                return branch.getReadsCount() > 0 && entryIsFull()
+                        ? BACKLOGGED
+                        : counted(take(branch, transaction, owner, nowMillis));
             }
         }
         return Decision.getDefaultInstance();
+    }
+
+    private boolean entryIsFull() {
+        return foundBytes >= FOUND_BYTES_PER_ENTRY;
+    }
+
+    private Decision counted(Decision decision) {
+        if (decision.getFoundCount() > 0) {
+            foundBytes += decision.getSerializedSize();
+        }
+        return decision;
     }
 
     private Decision take(Branch branch, Transaction transaction, Owner owner, long nowMillis) {

@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +84,18 @@ final class WriteBuffer {
         return offset == 0 ? null : writeAt(offset);
     }
 
-    /** Adds the latest write of each key in a range, whose keys must all be of {@code from}'s bucket. */
-    void collect(byte[] from, byte[] until, Map<byte[], Write> into) {
+    /** Adds the latest write of each key in a range, keeping the {@code most} lowest. The range must lie in {@code from}'s bucket. */
+    void collect(byte[] from, byte[] until, int most, NavigableMap<byte[], Write> into) {
         int bucket = StorageKeys.bucket(from);
         for (int i = 0; i < bucketSizes[bucket]; i++) {
             int offset = buckets[bucket][i];
-            if (compareKeyAt(offset, from) >= 0 && compareKeyAt(offset, until) < 0) {
+            boolean lowEnough =
+                    into.size() < most ? compareKeyAt(offset, until) < 0 : compareKeyAt(offset, into.lastKey()) <= 0;
+            if (lowEnough && compareKeyAt(offset, from) >= 0) {
                 into.put(keyAt(offset), writeAt(offset));
+                if (into.size() > most) {
+                    into.pollLastEntry();
+                }
             }
         }
     }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.state.Build;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,11 +82,12 @@ class ReplicaTest {
         };
 
         // On a slow machine the write may expire before the check, which is not the case under test.
-        while (appends.get() == 0) {
+        for (int tries = 0; tries < 50 && appends.get() == 0; tries++) {
             assertThat(leader.call(increment("late"), Duration.ofMillis(100)).join())
                     .isEqualTo(new Reply.Refused(Cause.EXPIRED));
         }
 
+        assertThat(appends).hasValue(1);
         assertThat(shard.count()).isEqualTo(1);
         leader.stop();
         assertThat(shard.count()).isEqualTo(1);
@@ -145,6 +148,41 @@ class ReplicaTest {
         assertThat(replies.subList(Backlog.MAX_REQUESTS, replies.size()))
                 .containsOnly(new Reply.Refused(Cause.OVERLOADED));
         assertCountMatches(replies);
+    }
+
+    @Test
+    void writesThatExpireWhileTwoDisksAreFullLeaveTheBacklog() {
+        TestReplica leader = shard.leader();
+        AtomicInteger appends = new AtomicInteger();
+        leader.observer = (_, _, _) -> appends.incrementAndGet();
+        shard.others(leader).forEach(follower -> follower.diskFull = true);
+        for (int i = 1; i <= Writes.MAX_UNCOMMITTED_ENTRIES; i++) {
+            leader.call(increment("stuck" + i), AMPLE);
+            int expected = i;
+            eventually().until(() -> appends.get() == expected);
+        }
+
+        CompletableFuture<Reply> waiting = leader.call(increment("k"), Duration.ofMillis(100));
+
+        assertThat(waiting).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(new Reply.Refused(Cause.EXPIRED));
+        assertThat(leader.status("backlog")).isEqualTo(Writes.MAX_UNCOMMITTED_ENTRIES);
+    }
+
+    @Test
+    void aCrowdOfLargeReadsIsAnsweredOnlyAsFarAsThereIsMemory() {
+        TestReplica leader = shard.leader();
+        shard.ask(Build.transaction("shopper:bob", Build.applying(Build.append(0, Build.text("x".repeat(100_000))))));
+        StoreRequest page = Build.query("shopper:bob", Build.page(0, 0, 1));
+
+        List<Reply> replies = join(leader.onLoop(() -> IntStream.range(0, 1_000)
+                .mapToObj(_ -> leader.call(page, AMPLE))
+                .toList()));
+
+        assertThat(replies.stream().filter(Reply.Answer.class::isInstance).count())
+                .isBetween(10L, 500L);
+        assertThat(replies)
+                .filteredOn(reply -> !(reply instanceof Reply.Answer))
+                .containsOnly(new Reply.Refused(Cause.OVERLOADED));
     }
 
     @Test

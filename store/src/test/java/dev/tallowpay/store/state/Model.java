@@ -115,7 +115,7 @@ final class Model {
         Settled settled = data(key.getOwner()).keys.get(key.getKey());
         return settled == null
                 ? Decision.getDefaultInstance()
-                : settled.decision().toBuilder().setReplayed(true).build();
+                : settled.decision().toBuilder().setReplayed(true).clearFound().build();
     }
 
     private Decision close(KeyRef key) {

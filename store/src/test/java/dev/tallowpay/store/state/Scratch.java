@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.raft.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,6 @@ record Scratch(Path root) implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        StateFolder.delete(root);
+        Folders.delete(root);
     }
 }

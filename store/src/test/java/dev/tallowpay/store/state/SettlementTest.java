@@ -89,6 +89,25 @@ class SettlementTest {
         }
     }
 
+    /** An idle leader's log time runs on unrecorded, and its next term resumes from the last entry. */
+    @Test
+    void aLeaseAndARankDoNotOutliveTheTermThatTheyWereTimedIn(@TempDir Path folder) throws IOException {
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.decide(payment("a", 1));
+            source.pass(600_000);
+            assertThat(source.ask(pull(100)).getPulled().getParcelsList()).hasSize(1);
+
+            source.pass(-599_000);
+            Pulled pulled = source.ask(StoreRequest.newBuilder()
+                            .setPull(Pull.newBuilder().setRank(5))
+                            .build())
+                    .getPulled();
+
+            assertThat(pulled.getParcelsList()).hasSize(1);
+            assertThat(pulled.getOutranked()).isFalse();
+        }
+    }
+
     @Test
     void aLeaseHidesAStreamUntilItEndsOrIsAcknowledged(@TempDir Path folder) throws IOException {
         try (Replica source = new Replica(folder, 0, 3)) {

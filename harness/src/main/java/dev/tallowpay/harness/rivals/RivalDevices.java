@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** How devices retry under each comparison policy. */
 public final class RivalDevices {
     private static final int TUNED_TRIES = 5;
-    private static final Duration TUNED_FIRST_WAIT = Duration.ofSeconds(Long.getLong("tune.wait", 2));
+    private static final Duration TUNED_FIRST_WAIT = Duration.ofSeconds(6);
 
     private RivalDevices() {}
 

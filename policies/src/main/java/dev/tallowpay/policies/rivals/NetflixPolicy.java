@@ -37,10 +37,10 @@ public final class NetflixPolicy extends RivalPolicy {
     /** Updated on every sample, so that it regrows within a few round trips of a stall's end. */
     public static NetflixPolicy aimd() {
         return new NetflixPolicy(() -> AIMDLimit.newBuilder()
-                .initialLimit(Integer.getInteger("tune.min", 200))
-                .minLimit(Integer.getInteger("tune.min", 200))
+                .initialLimit(500)
+                .minLimit(500)
                 .maxLimit(MAX_LIMIT)
-                .timeout(Long.getLong("tune.timeout", 100), TimeUnit.MILLISECONDS)
+                .timeout(250, TimeUnit.MILLISECONDS)
                 .build());
     }
 

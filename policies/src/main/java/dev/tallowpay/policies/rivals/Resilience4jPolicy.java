@@ -40,12 +40,12 @@ public final class Resilience4jPolicy extends TimeoutPolicy {
     public static Resilience4jPolicy tuned() {
         return new Resilience4jPolicy(
                 CircuitBreakerConfig.custom()
-                        .waitDurationInOpenState(Duration.ofMillis(Long.getLong("tune.open", 250)))
+                        .waitDurationInOpenState(Duration.ofMillis(250))
                         .build(),
                 BulkheadConfig.custom()
-                        .maxConcurrentCalls(Integer.getInteger("tune.bulkhead", 1_000))
+                        .maxConcurrentCalls(3_000)
                         .build(),
-                tier -> Duration.ofMillis(Long.getLong("tune.timeout", 500) - 100L * tier.ordinal()));
+                tier -> Duration.ofMillis(1_000 - 100L * tier.ordinal()));
     }
 
     @Override

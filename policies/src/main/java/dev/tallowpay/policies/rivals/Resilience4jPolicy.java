@@ -42,9 +42,7 @@ public final class Resilience4jPolicy extends TimeoutPolicy {
                 CircuitBreakerConfig.custom()
                         .waitDurationInOpenState(Duration.ofMillis(250))
                         .build(),
-                BulkheadConfig.custom()
-                        .maxConcurrentCalls(3_000)
-                        .build(),
+                BulkheadConfig.custom().maxConcurrentCalls(3_000).build(),
                 tier -> Duration.ofMillis(1_000 - 100L * tier.ordinal()));
     }
 

@@ -10,12 +10,17 @@ final class StallDetector {
     private static final long PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+    /** After this long without a call, it may be this process that stood still, with the answers in its socket. */
+    private static final long OWN_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
     /** Fewer calls than this prove nothing, and cost nothing. */
     private static final int EVIDENCE = 8;
 
     private int unanswered;
     private long unansweredSince;
     private long lastSent;
+    private long lookedAt;
+    private boolean excused;
     private long usualLatencyNanos;
 
     void sent(long now) {
@@ -32,6 +37,7 @@ final class StallDetector {
 
     void progressed() {
         unanswered = 0;
+        excused = false;
     }
 
     /** Teaches the detector how long this dependency takes when it is well. */
@@ -40,6 +46,12 @@ final class StallDetector {
     }
 
     boolean stalled(long now) {
+        if (now - lookedAt > OWN_PAUSE_NANOS && unanswered > 0 && !excused) {
+            // Once only, or a path with few calls would never be found stalled.
+            excused = true;
+            unansweredSince = now;
+        }
+        lookedAt = now;
         return unanswered >= EVIDENCE && now - unansweredSince > Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
     }
 

@@ -15,12 +15,15 @@ final class Links {
     /** Short, so that a healed partition is noticed at once and not at the kernel's next SYN. */
     private static final int CONNECT_TIMEOUT_MILLIS = 400;
 
+    private static final int COLD_CALLS = 200;
+
     private final TurnLoop loop;
     private final RpcSettings settings;
     private final Handshake handshake;
     private final Map<Peer, Link> byPeer = new HashMap<>();
     private final List<Link> all = new ArrayList<>();
     private long tickedAt;
+    private long liveCalls;
 
     Links(TurnLoop loop, RpcSettings settings, Handshake handshake) {
         this.loop = loop;
@@ -38,6 +41,14 @@ final class Links {
             link.tick(loop.nanos(), 0);
         }
         return link;
+    }
+
+    void countCall(Flow flow) {
+        liveCalls += flow.live() ? 1 : 0;
+    }
+
+    boolean cold() {
+        return liveCalls < COLD_CALLS;
     }
 
     void tick() {

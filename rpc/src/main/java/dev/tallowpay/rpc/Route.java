@@ -13,10 +13,15 @@ final class Route implements Service {
     /** Usable peers among which traffic may spill. */
     private static final int CHOICES = 3;
 
-    /** A new route holds this many calls, for this long, while its links are first being made. */
+    /** A new route holds this many calls while its links are first being made. */
     private static final int MAX_HELD = 256;
 
-    private static final long HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Short enough that a refusal after it is still a quick one. */
+    private static final long HOLD_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** A node that has hardly worked yet is slow to connect, and its few callers would rather wait. */
+    private static final long COLD_HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final Duration HOLD_RECHECK = Duration.ofMillis(5);
 
     private record Candidate(Link link, PeerScore score) {}
@@ -64,6 +69,7 @@ final class Route implements Service {
             return;
         }
         hasSent = true;
+        links.countCall(call.context().flow());
         observer.started(work, call.context(), now);
         connection.call(call, now, reply -> {
             long end = loop.nanos();
@@ -132,7 +138,7 @@ final class Route implements Service {
     }
 
     private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {
-        if (hasSent || held >= MAX_HELD || now - createdAt > HOLD_NANOS) {
+        if (hasSent || held >= MAX_HELD || now - createdAt > (links.cold() ? COLD_HOLD_NANOS : HOLD_NANOS)) {
             done.accept(new Reply.Refused(Cause.UNAVAILABLE));
             return;
         }

@@ -119,8 +119,9 @@ class DoorTest {
         var route = new Route("ledger", clock);
         for (int i = 0; i < 8; i++) {
             route.leave(null);
+            now += 15 * MILLI;
         }
-        now += 200 * MILLI;
+        now += 80 * MILLI;
         Route.Trip probe = route.leave(null);
         var marks = new HashMap<String, String>();
         probe.mark(marks::put);

@@ -1,0 +1,39 @@
+package dev.tallowpay.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GateTest {
+    private final Timeline time = new Timeline();
+    private final Gate gate = new Gate(new QueueDelayLimit(Rig.TARGET, time), time);
+
+    @Test
+    void itsOwnPauseIsNoStall() {
+        enter(20);
+        time.runUntil(1);
+        assertThat(enter(100)).hasOnlyElementsOfType(Gate.Permit.class);
+    }
+
+    @Test
+    void aCrowdAtAStalledGateGetsOneProbeAndItsAnswerLetsAllIn() {
+        for (int millis = 1; millis <= 200; millis++) {
+            time.runUntil(millis / 1e3);
+            enter(1);
+        }
+        time.runUntil(1);
+        List<Admission> crowd = enter(100);
+        assertThat(crowd.subList(1, 100)).containsOnly(Admission.Refusal.STALLED);
+
+        ((Gate.Permit) crowd.get(0)).answered(0);
+        assertThat(enter(100)).hasOnlyElementsOfType(Gate.Permit.class);
+    }
+
+    private List<Admission> enter(int calls) {
+        return IntStream.range(0, calls)
+                .mapToObj(call -> gate.enter(Claim.ANONYMOUS, false))
+                .toList();
+    }
+}

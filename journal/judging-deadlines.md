@@ -31,7 +31,7 @@ difference of clocks, until one call arrives promptly.
 
 ## Telling a pause from a queue
 
-The contract excuses one batch for each pause that falls between a check and the start. "Checked in time, started late"
+The promise excuses one batch for each pause that falls between a check and the start. "Checked in time, started late"
 is not enough to recognise that: it also describes a call that was checked on entering a queue and then sat there for
 4 s. The recorder excuses a start only if the check was made in the loop's current or previous turn and the thread has
 since started nothing for at least 1 ms.

@@ -1,5 +1,6 @@
 package dev.tallowpay.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.client.Messages.KeyState;
@@ -16,8 +17,28 @@ import java.util.concurrent.CompletableFuture;
 public final class Write<T> extends Call<T> {
     private static final int KEY_REUSED = 422;
 
+    /** The sends that have begun and have not ended in a refusal. */
+    private final AtomicInteger unrefused = new AtomicInteger();
+
     Write(Gateways gateways, Request<T> request) {
         super(gateways, request);
+    }
+
+    /** A refusal is reported as {@link Outcome#UNKNOWN} if another send of this object may have taken effect. */
+    @Override
+    public CompletableFuture<Result<T>> sendAsync() {
+        unrefused.incrementAndGet();
+        CompletableFuture<Result<T>> sent = super.sendAsync();
+        CompletableFuture<Result<T>> folded = sent.thenApply(this::withOtherSends);
+        // Cancelling does not travel back from a dependent future by itself.
+        folded.whenComplete((result, failure) -> sent.cancel(true));
+        return folded;
+    }
+
+    private Result<T> withOtherSends(Result<T> result) {
+        return result.outcome() == Outcome.REFUSED && unrefused.decrementAndGet() > 0
+                ? Result.failed(Outcome.UNKNOWN, result.problem().orElseThrow())
+                : result;
     }
 
     /** Store this before sending, and {@link #withKey} takes the write up again after a restart. */
@@ -56,8 +77,7 @@ public final class Write<T> extends Call<T> {
                     Outcome.NOT_APPLIED, new Problem(410, "key_closed", "the key is settled without effect", null)));
         }
         // The key is settled, so this can only be a replay.
-        return sendAsync()
-                .thenApply(replay -> replay.problem()
+        return super.sendAsync().thenApply(replay -> replay.problem()
                         .filter(problem -> problem.status() != KEY_REUSED)
                         .map(problem -> Result.<T>failed(Outcome.UNKNOWN, problem))
                         .orElse(replay));

@@ -112,7 +112,19 @@ class TallowpayClientTest {
     }
 
     @Test
-    void leavesASilentGatewayForOneThatReplies() throws Exception {
+    void aWriteThatIsSentAgainStaysUnknownAfterARefusal() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(REFUSED, REFUSED, answer(502, ""), REFUSED, PAID)) {
+            Write<Receipt> payment = impatient(gateway).checkout(BASKET, 2598);
+
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test void leavesASilentGatewayForOneThatReplies() throws Exception {
         try (ScriptedGateway silent = new ScriptedGateway(SAY_NOTHING);
                 ScriptedGateway other = new ScriptedGateway(PAID, PAID)) {
             TallowpayClient client = client(Duration.ZERO, silent.url(), other.url());

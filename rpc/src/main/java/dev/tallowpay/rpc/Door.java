@@ -63,7 +63,7 @@ final class Door implements Service {
     /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
     private void hold(Siding siding, Call call, Consumer<Reply> done) {
         Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
-        if (!siding.hold(() -> start(marked, done, node.loop().nanos()))) {
+        if (!siding.hold(call.context().deadline(), () -> start(marked, done, node.loop().nanos()))) {
             refuse(call.context(), Cause.OVERLOADED, done);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Deadline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,8 +24,9 @@ final class Siding {
     /** With no first attempts to pay for them, calls still leave at this pace. */
     private static final Duration TRICKLE = Duration.ofMillis(20);
 
-    private final Loop loop;
-    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private record Held(Deadline deadline, Runnable start) {}
+
+private final Loop loop; private final Queue<Held> waiting = new ArrayDeque<>();
     private long peakLateNanos;
     private long peakAt;
     private double credit;
@@ -48,11 +50,11 @@ final class Siding {
     }
 
     /** Keeps a call for later, unless the siding is full. */
-    boolean hold(Runnable start) {
+    boolean hold(Deadline deadline, Runnable start) {
         if (waiting.size() == CAPACITY) {
             return false;
         }
-        waiting.add(start);
+        waiting.add(new Held(deadline, start));
         keepTrickling();
         return true;
     }
@@ -66,7 +68,14 @@ final class Siding {
         credit = occupied() ? credit + RELEASE_SHARE : 0;
         if (credit >= 1) {
             credit--;
-            waiting.remove().run();
+            waiting.remove().start.run();
+        }
+    }
+
+    /** These will only be refused, so they need no room, and must not keep it from retries. */
+    private void dismissExpired() {
+        while (occupied() && waiting.element().deadline.expiredAt(loop.nanos())) {
+            waiting.remove().start.run();
         }
     }
 
@@ -75,8 +84,9 @@ final class Siding {
             trickling = true;
             loop.after(TRICKLE, () -> {
                 trickling = false;
-                if (occupied()) {
-                    waiting.remove().run();
+dismissExpired();
+if (occupied()) {
+                    waiting.remove().start.run();
                 }
                 keepTrickling();
             });

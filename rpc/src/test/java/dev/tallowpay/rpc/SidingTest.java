@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
@@ -13,10 +14,12 @@ import org.junit.jupiter.api.Test;
 
 class SidingTest {
     private static final long MS = 1_000_000;
+private static final Deadline LATER = new Deadline(2_000 * MS);
 
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private final List<Integer> started = new ArrayList<>();
     private final Siding siding = new Siding(new Timers());
+private long now;
 
     @Test
     void callsThatAreAllEquallyLateAreNoBunch() {
@@ -37,7 +40,7 @@ class SidingTest {
 
     @Test
     void callsLeaveInOrderAndWithinTheShareForRetries() {
-        IntStream.range(0, 500).forEach(call -> siding.hold(() -> started.add(call)));
+        IntStream.range(0, 500).forEach(call -> siding.hold(LATER, () -> started.add(call)));
 
         IntStream.range(0, 1_001).forEach(_ -> siding.onFirstAttempt());
 
@@ -48,7 +51,7 @@ class SidingTest {
     @Test
     void quietTimesEarnNoCredit() {
         IntStream.range(0, 1_000).forEach(_ -> siding.onFirstAttempt());
-        siding.hold(() -> started.add(1));
+        siding.hold(LATER, () -> started.add(1));
 
         siding.onFirstAttempt();
 
@@ -58,13 +61,24 @@ class SidingTest {
     @Test
     void itIsBoundedAndEmptiesWithoutFirstAttempts() {
         long held = IntStream.range(0, 10_000)
-                .filter(call -> siding.hold(() -> started.add(call)))
+                .filter(call -> siding.hold(LATER, () -> started.add(call)))
                 .count();
         while (!timers.isEmpty()) {
             timers.remove().run();
         }
 
         assertThat(held).isEqualTo(8_192).isEqualTo(started.size());
+        assertThat(siding.occupied()).isFalse();
+    }
+
+    @Test
+    void callsThatHaveExpiredLeaveAtOnceAndGiveTheRoomBackToRetries() {
+        IntStream.range(0, 5_000).forEach(call -> siding.hold(LATER, () -> started.add(call)));
+        now = LATER.nanos();
+
+        timers.remove().run();
+
+        assertThat(started).hasSize(5_000);
         assertThat(siding.occupied()).isFalse();
     }
 
@@ -75,8 +89,7 @@ class SidingTest {
         }
 
         @Override
-        public long nanos() {
-            throw new AssertionError();
+        public long nanos() { return now;
         }
 
         @Override

@@ -66,8 +66,7 @@ public final class YamlValue {
 
     public boolean asBoolean() {
         return switch (asString()) {
-            case "true" -> true;
-            case "false" -> false;
+            case "true", "True", "TRUE" -> true; case "false", "False", "FALSE" -> false;
             default -> throw expected("true or false");
         };
     }

@@ -84,3 +84,9 @@ The aim of 12 µs for a checkout is missed. What is left is flat: protobuf, and 
 were not built. The merchant's copy of an order is one record in three, but without it a refund needs a second call to the store.
 And the leader could send followers finished writes, but it would have to evaluate commands before they are committed, and
 followers would still pay for the flush and compaction, which are nearly half.
+
+## Scans after an import
+
+The buffer has no order, so a scan first sorted every buffered key of its range. After 100,000 prices had been set, one page of
+128 held the apply thread for 40 ms, and every cold pricing node asks for such pages. Sorting only the lowest 256 keys at a time
+brought it to 3.5 ms (a mean of ten scans, on a busy machine). A scan still looks at every key of its bucket.

@@ -1,11 +1,11 @@
 package dev.tallowpay.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.client.Messages.KeyState;
 import dev.tallowpay.client.Messages.Problem;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A change together with its idempotency key. However often it is sent, it takes effect at most once.
@@ -77,7 +77,8 @@ public final class Write<T> extends Call<T> {
                     Outcome.NOT_APPLIED, new Problem(410, "key_closed", "the key is settled without effect", null)));
         }
         // The key is settled, so this can only be a replay.
-        return super.sendAsync().thenApply(replay -> replay.problem()
+        return super.sendAsync()
+                .thenApply(replay -> replay.problem()
                         .filter(problem -> problem.status() != KEY_REUSED)
                         .map(problem -> Result.<T>failed(Outcome.UNKNOWN, problem))
                         .orElse(replay));

@@ -23,7 +23,9 @@ class SilenceTest {
 
                 // Only a survey that finds no gateway well needs more patience than 90 s.
                 boolean surveyFindsOne = silent < Math.min(gateways, 4);
-                assertThat(new SilenceModel(Design.SURVEY, fault, gateways, silent, 90, silent).run().finished())
+                assertThat(new SilenceModel(Design.SURVEY, fault, gateways, silent, 90, silent)
+                                .run()
+                                .finished())
                         .as("%d of %d within 90 s", silent, gateways)
                         .isGreaterThan(surveyFindsOne ? 0.99 : 0.85);
             }

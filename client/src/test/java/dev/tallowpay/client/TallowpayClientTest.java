@@ -124,7 +124,8 @@ class TallowpayClientTest {
         }
     }
 
-    @Test void leavesASilentGatewayForOneThatReplies() throws Exception {
+    @Test
+    void leavesASilentGatewayForOneThatReplies() throws Exception {
         try (ScriptedGateway silent = new ScriptedGateway(SAY_NOTHING);
                 ScriptedGateway other = new ScriptedGateway(PAID, PAID)) {
             TallowpayClient client = client(Duration.ZERO, silent.url(), other.url());

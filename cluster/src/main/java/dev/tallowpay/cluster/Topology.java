@@ -56,10 +56,6 @@ public record Topology(
         return new Topology(name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
     }
 
-    public Topology withOpeningCredit(long credit) {
-        return new Topology(name, tiers, credit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
-    }
-
     /** Gives each slot a loopback address of its own, so that a packet filter can tell the nodes apart. */
     public Topology withAddressPerNode() {
         List<Host> own = new ArrayList<>();

@@ -2,8 +2,11 @@ package dev.tallowpay.domain;
 
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
@@ -26,6 +29,13 @@ import java.util.function.Function;
  */
 public record Exchange(Call call, Request request, Service store, Consumer<Reply> done) {
     private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
+
+    /** Gives each call to the handler from now on, and tells callers so. */
+    public static void serve(Node node, Consumer<Exchange> handler) {
+        Service store = node.dependency(Tier.STORE);
+        node.serve((call, done) -> handler.accept(new Exchange(call, call.as(Request.parser()), store, done)));
+        node.advertise(Standing.SERVING);
+    }
 
     public void answer(Response.Builder response) {
         done.accept(Reply.Answer.of(response.build()));

@@ -5,9 +5,7 @@ import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
-import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
-import dev.tallowpay.rpc.Tier;
 import java.time.InstantSource;
 import java.util.Map;
 
@@ -31,9 +29,7 @@ public final class LedgerRole implements Role {
             throw new IllegalArgumentException("the opening credit must be from 0 to " + Limits.MAX_AMOUNT);
         }
         LedgerRole role = new LedgerRole(node, openingCredit);
-        Service store = node.dependency(Tier.STORE);
-        node.serve((call, done) -> role.handle(new Exchange(call, call.as(Request.parser()), store, done)));
-        node.advertise(Standing.SERVING);
+        Exchange.serve(node, role::handle);
         return role;
     }
 

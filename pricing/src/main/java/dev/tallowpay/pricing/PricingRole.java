@@ -31,9 +31,7 @@ public final class PricingRole implements Role {
 
     public static Role start(Node node, PricingSettings settings) {
         PricingRole role = new PricingRole(node, settings);
-        Service store = node.dependency(Tier.STORE);
-        node.serve((call, done) -> role.handle(new Exchange(call, call.as(Request.parser()), store, done)));
-        node.advertise(Standing.SERVING);
+        Exchange.serve(node, role::handle);
         return role;
     }
 

@@ -27,10 +27,6 @@ public record CallContext(
         return new CallContext(flow, deadline, trace, true, probe, feedback, claim);
     }
 
-    public CallContext withClaim(Claim other) {
-        return new CallContext(flow, deadline, trace, retry, probe, feedback, other);
-    }
-
     CallContext asProbe() {
         return new CallContext(flow, deadline, trace, retry, true, feedback, claim);
     }

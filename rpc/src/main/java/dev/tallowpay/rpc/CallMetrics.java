@@ -12,19 +12,19 @@ final class CallMetrics {
     private final Counter unanswered;
 
     CallMetrics(PrometheusRegistry registry) {
-        served = counter(
+        served = Counters.register(
                 registry,
                 "tallowpay_calls_received_total",
                 "Calls that reached this node. First attempts are its organic demand.",
                 "flow",
                 "attempt");
-        made = counter(
+        made = Counters.register(
                 registry,
                 "tallowpay_calls_made_total",
                 "Calls that this node asked another tier for, sent or not.",
                 "to",
                 "flow");
-        unanswered = counter(
+        unanswered = Counters.register(
                 registry,
                 "tallowpay_calls_unanswered_total",
                 "Calls to another tier that were refused or ended unknown.",
@@ -71,14 +71,5 @@ final class CallMetrics {
         return Arrays.stream(Flow.values())
                 .map(flow -> served.labelValues(flow.label(), attempt))
                 .toArray(CounterDataPoint[]::new);
-    }
-
-    private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
-        return Counter.builder()
-                .name(name)
-                .help(help)
-                .labelNames(labels)
-                .withoutExemplars()
-                .register(registry);
     }
 }

@@ -22,12 +22,12 @@ final class Door implements Service {
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop()))
                 .toArray(InnerBudget[]::new);
-        this.shed = Counter.builder()
-                .name("tallowpay_calls_shed_total")
-                .help("Calls that this node refused without starting them.")
-                .labelNames("flow", "cause")
-                .withoutExemplars()
-                .register(node.metrics());
+        this.shed = Counters.register(
+                node.metrics(),
+                "tallowpay_calls_shed_total",
+                "Calls that this node refused without starting them.",
+                "flow",
+                "cause");
     }
 
     @Override
@@ -63,7 +63,8 @@ final class Door implements Service {
     /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
     private void hold(Siding siding, Call call, Consumer<Reply> done) {
         Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
-        if (!siding.hold(call.context().deadline(), () -> start(marked, done, node.loop().nanos()))) {
+        if (!siding.hold(
+                call.context().deadline(), () -> start(marked, done, node.loop().nanos()))) {
             refuse(call.context(), Cause.OVERLOADED, done);
         }
     }

@@ -26,7 +26,8 @@ final class Siding {
 
     private record Held(Deadline deadline, Runnable start) {}
 
-private final Loop loop; private final Queue<Held> waiting = new ArrayDeque<>();
+    private final Loop loop;
+    private final Queue<Held> waiting = new ArrayDeque<>();
     private long peakLateNanos;
     private long peakAt;
     private double credit;
@@ -84,8 +85,8 @@ private final Loop loop; private final Queue<Held> waiting = new ArrayDeque<>();
             trickling = true;
             loop.after(TRICKLE, () -> {
                 trickling = false;
-dismissExpired();
-if (occupied()) {
+                dismissExpired();
+                if (occupied()) {
                     waiting.remove().start.run();
                 }
                 keepTrickling();

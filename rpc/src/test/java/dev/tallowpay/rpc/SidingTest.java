@@ -1,8 +1,8 @@
 package dev.tallowpay.rpc;
 
-import dev.tallowpay.overload.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.overload.Deadline;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 
 class SidingTest {
     private static final long MS = 1_000_000;
-private static final Deadline LATER = new Deadline(2_000 * MS);
+    private static final Deadline LATER = new Deadline(2_000 * MS);
 
     private final Queue<Runnable> timers = new ArrayDeque<>();
     private final List<Integer> started = new ArrayList<>();
     private final Siding siding = new Siding(new Timers());
-private long now;
+    private long now;
 
     @Test
     void callsThatAreAllEquallyLateAreNoBunch() {
@@ -89,7 +89,8 @@ private long now;
         }
 
         @Override
-        public long nanos() { return now;
+        public long nanos() {
+            return now;
         }
 
         @Override

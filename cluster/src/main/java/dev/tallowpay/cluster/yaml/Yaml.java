@@ -66,7 +66,9 @@ public final class Yaml {
         } catch (MarkedYamlEngineException e) {
             String context = e.getContext() == null || e.getContext().isEmpty() ? "" : e.getContext() + ", ";
             throw error(
-                    source, e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1), context + e.getProblem() + noBreakSpaceHint(text));
+                    source,
+                    e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1),
+                    context + e.getProblem() + noBreakSpaceHint(text));
         } catch (NumberFormatException e) {
             // The library lets this through, with no position, from a malformed numeric escape.
             throw new InputException(source + ": a quoted string has a malformed escape: " + e.getMessage());
@@ -78,7 +80,10 @@ public final class Yaml {
     /** Text pasted from a web page has them. They look like spaces, and the parser fails on some later line. */
     private static String noBreakSpaceHint(String text) {
         int at = text.indexOf('\u00a0');
-        return at < 0 ? "" : "; line " + text.substring(0, at + 1).lines().count() + " has a no-break space, which YAML does not take for a space";
+        return at < 0
+                ? ""
+                : "; line " + text.substring(0, at + 1).lines().count()
+                        + " has a no-break space, which YAML does not take for a space";
     }
 
     /** The library composes by recursion, so deep nesting would otherwise overflow the stack. */

@@ -66,7 +66,8 @@ public final class YamlValue {
 
     public boolean asBoolean() {
         return switch (asString()) {
-            case "true", "True", "TRUE" -> true; case "false", "False", "FALSE" -> false;
+            case "true", "True", "TRUE" -> true;
+            case "false", "False", "FALSE" -> false;
             default -> throw expected("true or false");
         };
     }

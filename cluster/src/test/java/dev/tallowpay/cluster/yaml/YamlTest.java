@@ -37,10 +37,12 @@ class YamlTest {
     void takesTheCapitalsOfYamlBooleansAndNamesANoBreakSpace() {
         assertThat(Yaml.parse("t", "True").asBoolean()).isTrue();
         assertThat(Yaml.parse("t", "FALSE").asBoolean()).isFalse();
-        assertThatThrownBy(() -> Yaml.parse("t", "# pasted\na:\u00a01\nb: 2\n")).hasMessageContaining("line 2 has a no-break space");
+        assertThatThrownBy(() -> Yaml.parse("t", "# pasted\na:\u00a01\nb: 2\n"))
+                .hasMessageContaining("line 2 has a no-break space");
     }
 
-    @Test void refusesOtherEncodingsInsteadOfGuessing(@TempDir Path dir) throws IOException {
+    @Test
+    void refusesOtherEncodingsInsteadOfGuessing(@TempDir Path dir) throws IOException {
         Path latin = Files.writeString(dir.resolve("latin.yaml"), "a: 1\nname: Zürich\n", ISO_8859_1);
         Path wide = Files.writeString(dir.resolve("wide.yaml"), "a: 1\n", UTF_16);
 

@@ -3,29 +3,25 @@ package dev.tallowpay.gateway.admission;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Counters;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.GaugeTable;
 import dev.tallowpay.rpc.Reply;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.ToDoubleFunction;
 
 /** What the edge admitted, refused and booked. */
 final class EdgeMetrics {
-    private record Watched(RetryPath path, String[] labels) {}
-
-    private final PrometheusRegistry registry;
     private final CounterDataPoint[][] attempts = new CounterDataPoint[Flow.values().length][Visit.values().length];
     private final Counter unanswered;
     private final Counter tickets;
-    private final List<Watched> paths = new CopyOnWriteArrayList<>();
+    private final GaugeTable<RetryPath> paths;
 
     EdgeMetrics(PrometheusRegistry registry) {
-        this.registry = registry;
-        Counter arrivals = counter(
+
+        Counter arrivals = Counters.register(
+                registry,
                 "tallowpay_edge_attempts_total",
                 "Valid attempts. Those of kind first are the organic demand.",
                 "flow",
@@ -37,18 +33,20 @@ final class EdgeMetrics {
                 }
             }
         }
-        unanswered = counter(
+        unanswered = Counters.register(
+                registry,
                 "tallowpay_edge_unanswered_total",
                 "Attempts that were refused or ended unknown.",
                 "flow",
                 "outcome",
                 "cause");
-        tickets = counter("tallowpay_edge_tickets_total", "Retries booked.", "flow");
-        gauge(
+        tickets = Counters.register(registry, "tallowpay_edge_tickets_total", "Retries booked.", "flow");
+        paths = new GaugeTable<>(registry, "flow", "shard");
+        paths.gauge(
                 "tallowpay_edge_retry_share_ratio",
                 "Retries per first attempt that every tier on the path allows.",
                 RetryPath::share);
-        gauge(
+        paths.gauge(
                 "tallowpay_edge_booked_ahead_seconds",
                 "How far ahead the appointment book is full.",
                 path -> path.backlogNanos() / 1e9);
@@ -72,24 +70,6 @@ final class EdgeMetrics {
     }
 
     void watch(Flow flow, int shard, RetryPath path) {
-        paths.add(new Watched(path, new String[] {flow.label(), Integer.toString(shard)}));
-    }
-
-    private Counter counter(String name, String help, String... labels) {
-        return Counter.builder()
-                .name(name)
-                .help(help)
-                .labelNames(labels)
-                .withoutExemplars()
-                .register(registry);
-    }
-
-    private void gauge(String name, String help, ToDoubleFunction<RetryPath> value) {
-        GaugeWithCallback.builder()
-                .name(name)
-                .help(help)
-                .labelNames("flow", "shard")
-                .callback(out -> paths.forEach(watched -> out.call(value.applyAsDouble(watched.path), watched.labels)))
-                .register(registry);
+        paths.watch(path, flow.label(), Integer.toString(shard));
     }
 }

@@ -1,8 +1,7 @@
 package dev.tallowpay.gateway.auth;
 
-import java.security.GeneralSecurityException;
+import dev.tallowpay.overload.Hmac;
 import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /** The one signature algorithm of our tokens. */
 final class Hs256 {
@@ -16,12 +15,6 @@ final class Hs256 {
             throw new IllegalArgumentException(
                     "the token key has " + key.length + " bytes and needs at least " + MIN_KEY_BYTES);
         }
-        try {
-            Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(key, "HmacSHA256"));
-            return mac;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has HmacSHA256", e);
-        }
+        return Hmac.sha256(key);
     }
 }

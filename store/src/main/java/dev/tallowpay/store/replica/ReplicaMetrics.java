@@ -1,6 +1,7 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Raft;
+import dev.tallowpay.rpc.Counters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -49,11 +50,7 @@ final class ReplicaMetrics {
     }
 
     private Counter counter(String name, String help) {
-        return Counter.builder()
-                .name(PREFIX + name)
-                .help(help)
-                .withoutExemplars()
-                .register(registry);
+        return Counters.register(registry, PREFIX + name, help);
     }
 
     private void gauge(String name, String help, ToDoubleFunction<ReplicaStatus> value) {

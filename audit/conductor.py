@@ -64,7 +64,8 @@ class Conductor:
             shell("ip", "link", "set", "lo", "up")
             return Network(self._cluster)
         except (Void, FileNotFoundError) as cause:
-            self._lacking["network"] = f"needs nft and a network namespace: {cause}".strip()
+            self._lacking["network"] = "needs nft and a network namespace"
+            self._say(str(cause).strip())
             return None
 
     def _disks(self) -> list[Disk]:
@@ -73,7 +74,8 @@ class Conductor:
                 raise Void("this user cannot make a mount namespace")
             disks = [Disk(self._plan.scratch / f"disk-{zone}") for zone in range(ZONES)]
         except (Void, FileNotFoundError) as cause:
-            self._lacking["disks"] = f"needs root, mkfs.ext4 and loop devices: {cause}".strip()
+            self._lacking["disks"] = "needs root, mkfs.ext4 and loop devices"
+            self._say(str(cause).strip())
             return []
         for index in range(STORE_NODES):
             folder = disks[index % ZONES].root / f"store-{index}"

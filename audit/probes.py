@@ -96,9 +96,10 @@ class _Prober:
         await expect(401, "missing_token", ANN, pay, _order(), Authorization="")
         expired = "Bearer " + token(self._token_key, ANN, lifetime_s=-600)
         await expect(401, "expired_token", ANN, pay, _order(), Authorization=expired)
+        await expect(400, "invalid_field", BANK, "POST /v1/top-ups", {"shopper": ANN, "amount": 1})
         await expect(404, "no_such_path", ANN, "GET /v1/checkout")
         await expect(405, "wrong_method", ANN, "GET /v1/checkouts")
-        for query in ("limit=0", "limit=501", "after=x"):
+        for query in ("limit=0", "limit=501", "after=x", "after=999", "cursor=1"):
             await expect(400, "", ANN, f"GET /v1/events?{query}")
         await expect(200, '"price":5', SHOP, "PUT /v1/products/th%C3%A9%2F1", {"price": 5})
         quote = {"merchant": "m", "items": [{"sku": "thé/1", "quantity": 10_000}]}
@@ -117,6 +118,7 @@ class _Prober:
             json.dumps(_order(), indent=2, sort_keys=True),
             Idempotency_Key='"mine"',
         )
+        await expect(200, '"applied"', ANN, "POST /v1/keys/%22mine%22/close")
         await expect(200, '"open"', BOB, "GET /v1/keys/mine")
         await expect(200, '"open"', "merchant:ann", "GET /v1/keys/mine")
         await expect(402, "insufficient_funds", BOB, pay, _order(), Idempotency_Key="mine")

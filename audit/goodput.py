@@ -1,4 +1,4 @@
-"""Arrivals and good answers over time, and the contract's definition of recovery."""
+"""Arrivals and good answers over time, and what counts as recovery."""
 
 import mmap
 from dataclasses import dataclass

@@ -21,7 +21,6 @@ public final class Feedback {
     /** Notes how much later the call was read than its link's recent best; negative if it was quicker. */
     void arrived(long lateNanos) {
         this.lateNanos = lateNanos;
-        queued(lateNanos);
     }
 
     long lateNanos() {

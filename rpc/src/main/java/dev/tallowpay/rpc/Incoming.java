@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that a peer opened to this node. */
 final class Incoming extends Connection {
-    private final Loop loop;
+    private final TurnLoop loop;
     private final RpcSettings settings;
     private final Handshake handshake;
     private final Listener listener;
@@ -67,7 +67,9 @@ final class Incoming extends Connection {
 
     private void onRequest(Frame.Request request, long receivedAt) {
         var feedback = new Feedback();
-        feedback.arrived(receivedAt - request.dueAt());
+        long late = receivedAt - request.dueAt();
+        feedback.arrived(late);
+        feedback.queued(loop.queuedPartOf(late));
         feedback.allow(settings.retryShare());
         var context = new CallContext(
                 request.flow(),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Outgoing extends Connection {
     private record Pending(CallContext context, long sentAt, Consumer<Reply> done) {}
 
-    private final Loop loop;
+    private final TurnLoop loop;
     private final Handshake handshake;
     private final Frame.Hello hello;
     private final Link link;
@@ -132,7 +132,7 @@ final class Outgoing extends Connection {
         long waited =
                 Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
         Feedback feedback = call.context.feedback();
-        feedback.queued(response.queuedNanos() + waited);
+        feedback.queued(response.queuedNanos() + loop.queuedPartOf(waited));
         feedback.allow(response.retryShare());
         call.done.accept(response.reply());
     }

@@ -32,6 +32,11 @@ final class TurnLoop implements Loop {
         netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
     }
 
+    /** The part of a frame's wait that was spent behind other work. The pause between turns would be there at any load. */
+    long queuedPartOf(long waitedNanos) {
+        return Math.max(0, waitedNanos - pauseNanos);
+    }
+
     void start() {
         thread.start();
     }

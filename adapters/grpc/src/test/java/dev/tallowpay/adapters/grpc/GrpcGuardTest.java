@@ -150,6 +150,9 @@ class GrpcGuardTest {
         for (int i = 0; i < 8; i++) {
             ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         }
+        // The first gap may have been the caller's own pause, so it takes a second.
+        Thread.sleep(200);
+        ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         Thread.sleep(200);
 
         long refused = IntStream.range(0, 200)

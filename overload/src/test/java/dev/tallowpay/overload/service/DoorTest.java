@@ -133,6 +133,24 @@ class DoorTest {
     }
 
     @Test
+    void aGapWithoutCallsPassesForTheCallersOwnPauseOnlyOnce() throws UnansweredException {
+        var route = new Route("ledger", clock);
+        for (int i = 0; i < 8; i++) {
+            route.leave(null);
+        }
+        var marks = new HashMap<String, String>();
+
+        now += 200 * MILLI;
+        route.leave(null).mark(marks::put);
+        assertThat(marks).isEmpty();
+
+        now += 200 * MILLI;
+        route.leave(null).mark(marks::put);
+        assertThat(marks).containsOnlyKeys("Stall-Probe");
+        assertThatThrownBy(() -> route.leave(null)).hasMessage("ledger was not called: it is stalled");
+    }
+
+    @Test
     void aSilentPeersQueueIsInferredAndAReportingPeerIsBelieved() {
         assertThat(limitAfterSlowdown(true)).isGreaterThanOrEqualTo(1024);
         assertThat(limitAfterSlowdown(false)).isLessThan(200);

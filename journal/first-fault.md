@@ -1,0 +1,40 @@
+# The first fault must not be the compiler's first sight of one
+
+## The problem
+
+To save time, the fault matrix chains many faults in one drill. That showed something that single drills had hidden by always suffering from it: whatever
+fault came *first* in a chain took seconds to recover from, with slow refusals and bursts of up to 1.7x at the gateway, while later faults of the same kind were over in 0.1 s.
+
+We took it for deoptimisation, and the flag below bore that out; we did not trace the compiler. HotSpot leaves out a branch that it has never seen taken. Until
+the first fault nothing has been refused, retried or timed out, so the first refusal throws away the compiled request path in every process at once, on a machine that is 85% busy.
+The load generator is a JVM too. Its one-second stumble was the 1.7x: the attempts that it owed left together.
+
+## Options
+
+A 4 s freeze of the ledger as the first fault, at 85% of capacity on `small`, on 8-core virtual machines (AMD EPYC), 21,000-37,000 checkouts/s. One run on each machine;
+the first two rows are the same four machines.
+
+| Option | Recovery (s) | Refusal p99 (ms) | Worst amplification |
+|---|---|---|---|
+| As it was | 2.2, 0.1, 3.5, 2.7 | 568, 10, 387, 927 | 1.63, 1.18, 1.39, 2.05 |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 0.1, 0.1, 0.1, 2.1 | 50, 3, 31, 292 | 1.18, 1.17, 1.18, 1.20 |
+| The generator at a higher priority than the nodes | 2.5, 9.3 | 278, 364 | 1.17, 1.18 |
+| Both | 0.1, 1.0, 0.1 | 30, 234, 21 | 1.18, 1.18, 1.18 |
+
+The flags make the compiler keep every branch. CPU per checkout before the fault was 213, 210, 226 and 195 us without them and 229, 177, 208 and 194 us with them, so any cost is lost in the noise.
+
+Priority alone removes the generator's burst and leaves the slow recovery, so the nodes' share of the problem is real. Both are kept.
+
+Rehearsing a fault during the warm-up would have made the drills pass too. It was not tried: a production node gets no rehearsal.
+
+## What is left
+
+Code that has never run is still interpreted when the first fault comes, and two runs in seven with the flags still had slow refusals. A start-up cache trained on a stall might close that gap.
+
+## Two mistakes in measuring capacity
+
+Everything above is at a share of measured capacity, and the first pass of the matrix on these machines passed nearly everything at a tenth of the intended load. The search began at 4,000/s, the cold nodes missed
+the 50 ms bound twice, and it never looked higher: it reported 2,080-3,493/s on machines that hold 25,000-43,000. It now climbs on the share of good answers alone, warms up, climbs again, and only then judges latency.
+
+Then a drill warmed up for 15 s, where the search had warmed its cluster for a minute. Before its first fault one drill spent 262 us a checkout against the 164 us at which capacity was found, and was
+already refusing. The warm-up is now 30 s.

@@ -47,3 +47,5 @@ Space the rounds by 1 ms for each request in the last one, up to a cap of 5 ms, 
 wait for company that was not coming, and saved too little under load. The checkout's budget is a p99 of 50 ms, so a few milliseconds are cheap. Reads share the same rounds.
 
 The wait is not reported to the limiters as queueing, and neither is the sync: neither grows with overload. Time behind a full entry and time in the apply queue are.
+
+The cap was later raised to 8 ms, for the runs in [full-size.md](full-size.md). Its effect was not measured apart from other changes.

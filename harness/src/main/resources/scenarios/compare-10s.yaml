@@ -1,6 +1,4 @@
 # For 'compare': a 10 s stall near capacity, with callers who wait 90 s.
-# The warm-up is long so that retries left over from the cold start have drained before the fault.
-warm_up: 30s
 populations:
   shoppers: {patience: 90s}
 streams:

@@ -32,7 +32,7 @@ record Headline(Report run) {
     }
 
     private static String seconds(double recoveryS) {
-        return Double.isFinite(recoveryS) ? Text.format("%.1f s", recoveryS) : "not in this run";
+        return Double.isFinite(recoveryS) ? Text.format("%.1f s", recoveryS) : "not seen";
     }
 
     String finished() {

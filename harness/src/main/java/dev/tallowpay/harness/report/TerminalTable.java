@@ -8,7 +8,7 @@ public final class TerminalTable {
     private TerminalTable() {}
 
     public static String of(List<Report> runs) {
-        String row = "%-22s %-7s %16s %9s %11s %9s\n";
+        String row = "%-22s %-7s %9s %9s %11s %9s\n";
         StringBuilder out = new StringBuilder(
                 Text.format(row, "policy", "verdict", "recovery", "finished", "worst load", "promises"));
         for (Report run : runs) {

@@ -117,10 +117,6 @@ public final class WorkLog {
         return sum;
     }
 
-    public long[] handlerStarts(Tier tier, Flow flow) {
-        return sum(Series.of(Work.HANDLER, flow), tier);
-    }
-
     /** Starts after the deadline that nothing excuses. */
     public long[] lateStarts() {
         return sum(Series.LATE, Tier.values());

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 
 /** Counts a node's work and judges each start against the caller's true deadline. Runs on the loop. */
 public final class WorkRecorder implements WorkObserver {
-    /** How long after a deadline the contract still lets work start. */
+    /** How long after a deadline the promise still lets work start. */
     public static final long ALLOWANCE_NANOS = 5_000_000;
 
     /** A thread that starts nothing for this long in the middle of a turn was not running. */

@@ -5,17 +5,17 @@ opening_credit: 100_000_000
 gateway:
   nodes: 40
   heap_mib: 256
-  turn_pause: 3ms
+  turn_pause: 4ms
   jvm_flags: [-XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0, -XX:PerBytecodeTrapLimit=0]
 pricing:
   nodes: 120
   heap_mib: 256
-  turn_pause: 3ms
+  turn_pause: 4ms
   jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
 ledger:
   nodes: 60
   heap_mib: 128
-  turn_pause: 3ms
+  turn_pause: 4ms
   jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
 store:
   nodes: 30

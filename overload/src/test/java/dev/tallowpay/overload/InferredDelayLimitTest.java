@@ -5,8 +5,8 @@ import java.time.Duration;
 class InferredDelayLimitTest extends LimitBehaviour {
     /** Each caller learns its own baseline, and the one whose baseline is highest gets the most. */
     @Override
-    double leastPartOfFairShare() {
-        return 0.5;
+    double unevenness() {
+        return 0.45;
     }
 
     @Override

@@ -14,7 +14,8 @@ abstract class LimitBehaviour {
 
     abstract ConcurrencyLimit limit(Duration target, Clock clock);
 
-    abstract double leastPartOfFairShare();
+    /** How far a caller's part of a shared bottleneck may be from an equal one. */
+    abstract double unevenness();
 
     @Test
     void servesEverythingAgainAfterOverloadWithMixedFastAndSlowCalls() {
@@ -65,7 +66,7 @@ abstract class LimitBehaviour {
                 .toList();
         seeded.time.runUntil(603);
         for (Traffic caller : callers) {
-            assertThat(caller.goodPerSecond(540, 600)).isGreaterThan(250 * leastPartOfFairShare());
+            assertThat(caller.goodPerSecond(540, 600)).isBetween(250 * (1 - unevenness()), 250 * (1 + unevenness()));
             assertThat(caller.p99Millis(540, 600)).isLessThan(100);
         }
     }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class QueueDelayLimitTest extends LimitBehaviour {
     @Override
-    double leastPartOfFairShare() {
-        return 0.8;
+    double unevenness() {
+        return 0.2;
     }
 
     @Override

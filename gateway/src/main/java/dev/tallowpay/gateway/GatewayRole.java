@@ -33,9 +33,9 @@ public final class GatewayRole implements Role {
         return new GatewayRole(node, settings, edge);
     }
 
-    /** Where the gateway listens, once it is ready. */
+    /** Where the gateway listens. It waits for the port to be bound, so do not call it on the loop before that. */
     public InetSocketAddress address() {
-        return (InetSocketAddress) bound.channel().localAddress();
+        return (InetSocketAddress) bound.syncUninterruptibly().channel().localAddress();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tallowpay.node;
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.RateFile;
+import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.Node;
@@ -11,6 +12,7 @@ import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.StoreRole;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -59,6 +61,10 @@ final class RunningNode {
                 config.retryShare(),
                 config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
+        if (config.tier() == Tier.GATEWAY) {
+            rpc.dialAhead(Tier.PRICING);
+            LOG.log(Level.INFO, "rehearsed " + Rehearsal.run(Rehearsal.LENGTH).sent() + " requests");
+        }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
                 .join();

@@ -34,6 +34,13 @@ record Lane(List<Peer> ring, double start, double width, int[] detours) {
         return Math.min(ring.size() - 1, (int) ((start + draw * width) * ring.size() + 1e-9));
     }
 
+    /** The peers of the stretch, and the neighbours that their traffic spills to. */
+    List<Peer> nearest() {
+        return IntStream.range(preferred(0), preferred(Math.nextDown(1f)) + NEIGHBOURS)
+                .mapToObj(place -> ring.get(place % ring.size()))
+                .toList();
+    }
+
     /** The most lanes that share the shards equally. */
     private static int lanes(int shards) {
         return IntStream.rangeClosed(1, MAX_LANES)

@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -20,8 +21,11 @@ public final class RpcNode implements Node, AutoCloseable {
     private final Map<Tier, Service> dependencies = new EnumMap<>(Tier.class);
     private final Messenger messenger = new LinkMessenger();
 
+    private InetSocketAddress address;
+
     private RpcNode(RpcSettings settings, Policy policy, WorkObserver observer) {
         this.settings = settings;
+        this.address = settings.self().address();
         this.policy = policy;
         this.observer = observer;
         var handshake = new Handshake(settings.secret());
@@ -42,8 +46,23 @@ public final class RpcNode implements Node, AutoCloseable {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
+        node.address = (InetSocketAddress) bound.channel().localAddress();
         node.loop.every(Links.TICK, node.links::tick);
         return node;
+    }
+
+    /** Where the node listens: its own address, with the port filled in if that was 0. */
+    public InetSocketAddress address() {
+        return address;
+    }
+
+    /** Opens the links that calls to a tier will prefer, so that the first of them need not wait. From any thread. */
+    public void dialAhead(Tier tier) {
+        loop.execute(() -> {
+            for (int shard = 0; shard < roster().shards(); shard++) {
+                Lane.of(roster(), self(), tier, shard).nearest().forEach(links::to);
+            }
+        });
     }
 
     @Override

@@ -1,0 +1,77 @@
+package dev.tallowpay.gateway.rehearsal;
+
+import dev.tallowpay.gateway.auth.TokenMint;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * Runs a gateway's code until the JVM has compiled it, before any caller depends on it. Interpreted, a gateway cannot
+ * even refuse at the rate that it is sent, and while its port is closed callers go elsewhere at no cost.
+ */
+public final class Rehearsal {
+    /** A whole tier that restarts is away for this much longer. */
+    public static final Duration LENGTH = Duration.ofMillis(Long.getLong("edge.ms", 1000));
+
+    private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
+    private static final int SECRET_BYTES = 32;
+    private static final int READ_TIMEOUT_MILLIS = 2_000;
+
+    /** Requests sent, and how the edge ended them. */
+    public record Tally(int sent, int answered, int unanswered) {}
+
+    private Rehearsal() {}
+
+    /** Blocks for about {@code length}, and plays each script at least once. Leaves no thread or socket behind. */
+    public static Tally run(Duration length) {
+        long endsAt = System.nanoTime() + length.toNanos();
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        try (Stage stage = new Stage(secret)) {
+            List<Script> scripts = scripts(new TokenMint(secret));
+            int sent = 0;
+            try {
+                for (int i = 0; i < scripts.size() || System.nanoTime() - endsAt < 0; i++) {
+                    Script script = scripts.get(i % scripts.size());
+                    play(script, stage.address());
+                    sent += script.requests();
+                }
+            } catch (IOException e) {
+                LOG.log(Level.WARNING, "the rehearsal was cut short, so the first callers may wait", e);
+            }
+            return new Tally(sent, stage.answered(), stage.unanswered());
+        }
+    }
+
+    /** Short connections too, since accepting and closing is most of what some callers cost. */
+    private static List<Script> scripts(TokenMint tokens) {
+        var random = new SplittableRandom(1);
+        List<Line> lines = Stream.generate(() -> Line.draw(tokens, random)).limit(96).toList();
+        List<Script> scripts = new ArrayList<>(List.of(Script.http2(lines), Script.http1(lines.subList(0, 8))));
+        for (int i = 0; i < 4; i++) {
+            scripts.add(Script.http1(lines.subList(i, i + 1)));
+        }
+        scripts.add(Script.http2(lines.subList(0, 4)));
+        return scripts;
+    }
+
+    /** The gateway answers all that it was sent before the half-close, and then hangs up. */
+    private static void play(Script script, InetSocketAddress gateway) throws IOException {
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+            socket.connect(gateway, READ_TIMEOUT_MILLIS);
+            socket.getOutputStream().write(script.bytes());
+            socket.shutdownOutput();
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tallowpay.gateway.rehearsal;
+
+import dev.tallowpay.gateway.GatewayRole;
+import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.gateway.admission.CoordinatedEdge;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.CoordinatedPolicy;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Standing;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/**
+ * A second gateway and a {@link StandIn} behind it, on loopback ports and loops of their own. They share code with the
+ * real gateway and nothing else: no key, peer, metric, limit or timer.
+ */
+final class Stage implements AutoCloseable {
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private static final RateMemory NO_MEMORY = new RateMemory() {
+        @Override
+        public void recall(BiConsumer<Double, Duration> found) {}
+
+        @Override
+        public void save(double perSecond) {}
+    };
+
+    private final RpcNode pricing;
+    private final RpcNode gateway;
+    private final GatewayRole role;
+    private final AtomicInteger answered = new AtomicInteger();
+    private final AtomicInteger unanswered = new AtomicInteger();
+
+    Stage(byte[] secret) {
+        pricing = start(Tier.PRICING, ANY_PORT, secret);
+        pricing.loop().execute(() -> {
+            pricing.serve(new StandIn());
+            pricing.advertise(Standing.SERVING);
+        });
+        gateway = start(Tier.GATEWAY, pricing.address(), secret);
+        var settings = new GatewaySettings(ANY_PORT, secret, null);
+        role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
+                .join();
+    }
+
+    /** Waits until the gateway listens. */
+    InetSocketAddress address() {
+        return role.address();
+    }
+
+    int answered() {
+        return answered.get();
+    }
+
+    int unanswered() {
+        return unanswered.get();
+    }
+
+    @Override
+    public void close() {
+        gateway.close();
+        pricing.close();
+    }
+
+    private Edge edge() {
+        var edge = new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE, NO_MEMORY);
+        return (attempt, done) -> edge.submit(attempt, verdict -> {
+            (verdict.reply() instanceof Reply.Answer ? answered : unanswered).incrementAndGet();
+            done.accept(verdict);
+        });
+    }
+
+    private static RpcNode start(Tier tier, InetSocketAddress pricing, byte[] secret) {
+        List<Peer> peers = new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT), new Peer(Tier.PRICING, 0, pricing)));
+        // Never dialled. A roster counts its shards by them.
+        for (int replica = 0; replica < Roster.REPLICAS; replica++) {
+            peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
+        }
+        var roster = new Roster(peers);
+        return RpcNode.start(
+                new RpcSettings(roster.tier(tier).getFirst(), roster, secret, null, RetryBudget.MAX_SHARE, Duration.ZERO),
+                new CoordinatedPolicy(),
+                WorkObserver.NONE);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tallowpay.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.rehearsal.Rehearsal;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    /** A request that the API came to reject would leave the paths behind it cold, and nothing else would show that. */
+    @Test
+    void everyRequestReachesTheEdgeAndBothAnswersAndRefusalsAreRehearsed() {
+        Rehearsal.Tally tally = Rehearsal.run(Duration.ofSeconds(2));
+
+        assertThat(tally.answered()).isPositive();
+        assertThat(tally.unanswered()).isPositive();
+        assertThat(tally.answered() + tally.unanswered()).isEqualTo(tally.sent());
+    }
+}

@@ -24,19 +24,19 @@ public final class Reception {
     private final IntentionSet unanswered;
     private final TicketOffice tickets;
     private final SurgeHold unmarkedHold;
-
-    /** Callers who mark their retries can surge only with late copies, which come to where they were sent. */
     private final SurgeHold markedHold;
+    private final Arrears arrears;
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
-    public Reception(Clock clock, IntentionSet unanswered, SurgeHold unmarkedHold) {
+    public Reception(Clock clock, IntentionSet unanswered, SurgeHold unmarkedHold, SurgeHold markedHold) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
         this.unmarkedHold = unmarkedHold;
-        this.markedHold = new SurgeHold(clock, 0);
+        this.markedHold = markedHold;
+        this.arrears = new Arrears(clock);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
@@ -52,7 +52,9 @@ public final class Reception {
         if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
             return Visit.WALK_IN;
         }
-        return (attempt.number() == 0 ? unmarkedHold : markedHold).isSurge() ? Visit.WALK_IN : Visit.FIRST;
+        boolean late = arrears.isLate(attempt.arrivedAt());
+        boolean surge = (attempt.number() == 0 ? unmarkedHold : markedHold).isSurge();
+        return late || surge ? Visit.WALK_IN : Visit.FIRST;
     }
 
     /** A first attempt funds its path's budget, and a retry spends it. */

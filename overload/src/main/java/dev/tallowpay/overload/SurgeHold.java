@@ -54,6 +54,9 @@ public final class SurgeHold {
     /** As last reported, so that all servers divide the total by the same figures. */
     private double demand;
 
+    /** Later figures count twice the callers who have left a silent server for another. */
+    private double totalBeforeSilence = Double.POSITIVE_INFINITY;
+
     private double heldTotal;
     private long holdUntil;
     private final Trickle allowance;
@@ -95,14 +98,22 @@ public final class SurgeHold {
     public Optional<Report> report() {
         long now = clock.nanos();
         others.values().removeIf(heard -> now - heard.at > LONGEST_GAP.toNanos());
-        if (others.values().stream().anyMatch(heard -> heard.report.steady > 0 && now - heard.at > GAP_NANOS)) {
-            hold(now, GAP_NANOS);
+        if (now - lastArrival <= STALE_DEMAND_NANOS && !anotherIsSilent(now, STALE_DEMAND_NANOS)) {
+            totalBeforeSilence = steadyTotal();
         }
         double latest = arrivals * 1e9 / Math.max(1, now - reportedAt);
         demand = arrivals == 0 || demand == 0 ? latest : (demand + latest) / 2;
         arrivals = 0;
         reportedAt = now;
         return demand == 0 ? Optional.empty() : Optional.of(new Report(demand, steady()));
+    }
+
+    /** For callers who take their retries to another server unmarked. Call it every {@link #REPORT_PERIOD}. */
+    public void holdIfAnotherIsSilent() {
+        long now = clock.nanos();
+        if (anotherIsSilent(now, GAP_NANOS)) {
+            hold(now, GAP_NANOS);
+        }
     }
 
     public void heard(int server, Report report) {
@@ -134,10 +145,14 @@ public final class SurgeHold {
 
     private void hold(long now, long nanos) {
         if (!holding(now)) {
-            heldTotal = steadyTotal();
+            heldTotal = Math.min(steadyTotal(), totalBeforeSilence);
             holdUntil = now;
         }
         holdUntil = now + Math.max(nanos, holdUntil - now);
+    }
+
+    private boolean anotherIsSilent(long now, long forNanos) {
+        return others.values().stream().anyMatch(heard -> heard.report.steady > 0 && now - heard.at > forNanos);
     }
 
     private boolean holding(long now) {

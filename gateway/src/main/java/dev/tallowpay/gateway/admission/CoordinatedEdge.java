@@ -42,7 +42,7 @@ public final class CoordinatedEdge implements Edge {
         paths = new Paths(loop, node.roster().shards(), retryShare, metrics);
         var neighbours = new Neighbours(node);
         reception = new Reception(
-                loop, new UnansweredIntentions(loop, neighbours), UnmarkedTraffic.watch(loop, neighbours, memory));
+                loop, new UnansweredIntentions(loop, neighbours), RowHolds.forUnmarked(loop, neighbours, memory), RowHolds.forMarked(loop, neighbours));
         staleWork = new StaleWorkFilter(loop);
     }
 

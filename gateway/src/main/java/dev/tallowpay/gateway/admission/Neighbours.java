@@ -19,7 +19,8 @@ final class Neighbours {
     enum Topic {
         INTENTIONS,
         INTENTIONS_TO_PASS_ON,
-        TRAFFIC
+        UNMARKED_TRAFFIC,
+        MARKED_TRAFFIC
     }
 
     private static final int LARGEST_SINGLE_ROW = 8;

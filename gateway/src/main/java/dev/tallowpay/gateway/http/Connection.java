@@ -19,9 +19,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Input that has waited this long may have filled the receive window. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** The default budget. A caller refused sooner than this gets an appointment, which is worth the work. */
-    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private final Connections all;
     private final Channel channel;
     private final InputAge age;
@@ -58,6 +55,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             readAt = now();
             all.horizon().socketRead();
             age.beginRead(all.horizon().nanos());
+            hadStale &= stale();
+            if (stale() && !hadStale && all.staleBacklog().deep()) {
+                input.release();
+                all.drop(this, Connections.Drop.STALE_BACKLOG);
+                return;
+            }
         }
         lastBufferFull = !input.isWritable();
         if (session != null) {
@@ -73,6 +76,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         reading = false;
         context.fireChannelReadComplete();
+        if (hadStale) {
+            // This turn may be a long one, with the whole accept queue still to clear.
+            flush();
+        }
         all.enforceHeldLimit();
     }
 
@@ -103,22 +110,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /**
-     * Counts a new request, and drops the connection if that shows a deep backlog of expired ones. Most of their callers
-     * have gone, and refusing each would keep those who are still here waiting for seconds.
+     * Counts a new HTTP/2 request, and drops the connection if that shows a deep {@link StaleBacklog}.
      *
      * @return whether the connection is gone
      */
     boolean shedStaleBacklog() {
-        if (readAt - age.arrivedAt() <= STALE_NANOS) {
-            hadStale = false;
-            return false;
+        if (stale() && channel.isActive()) {
+            hadStale = true;
+            all.staleBacklog().countRequest();
+            if (all.staleBacklog().deep()) {
+                all.drop(this, Connections.Drop.STALE_BACKLOG);
+            }
         }
-        // A lone request costs no more to refuse than its connection does to close.
-        if (all.countStale() > HttpLimits.STALE_BACKLOG && hadStale && channel.isActive()) {
-            all.drop(this, Connections.Drop.STALE_BACKLOG);
-        }
-        hadStale = true;
         return !channel.isActive();
+    }
+
+    /** Counts a new HTTP/1.1 request, unless it is old only because it was pipelined behind another. */
+    void countIfFirstStale() {
+        if (stale() && !hadStale) {
+            hadStale = true;
+            all.staleBacklog().countRequest();
+        }
+    }
+
+    private boolean stale() {
+        return StaleBacklog.isStale(readAt - age.arrivedAt());
     }
 
     /** Pushes back on a caller who sends faster than it is served, or does not read. */

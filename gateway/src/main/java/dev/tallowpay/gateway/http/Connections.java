@@ -45,10 +45,9 @@ final class Connections {
 
     private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
+    private final StaleBacklog staleBacklog = new StaleBacklog(this::sweep);
     private long sweep;
     private long heldBytes;
-    private int staleRequests;
-    private long lastStaleIn;
     private AsciiString date = formatDate();
     private boolean closing;
     private @Nullable Runnable whenEmpty;
@@ -112,13 +111,16 @@ final class Connections {
         remove(connection);
     }
 
-    /** Counts a request that has waited through a long pause, and returns how many the latest pause has left. */
-    int countStale() {
-        if (sweep - lastStaleIn > 1) {
-            staleRequests = 0;
+    /** Counts a connection that has just been accepted, and says whether to close it before any work is spent on it. */
+    boolean shedsAtAccept() {
+        if (!StaleBacklog.isStale(loop.nanos() - horizon.nanos())) {
+            return false;
         }
-        lastStaleIn = sweep;
-        return ++staleRequests;
+        staleBacklog.countConnection();
+        if (staleBacklog.deep()) {
+            count(Drop.STALE_BACKLOG);
+        }
+        return staleBacklog.deep();
     }
 
     void hold(long bytes) {
@@ -203,6 +205,10 @@ final class Connections {
 
     AsciiString date() {
         return date;
+    }
+
+    StaleBacklog staleBacklog() {
+        return staleBacklog;
     }
 
     Horizon horizon() {

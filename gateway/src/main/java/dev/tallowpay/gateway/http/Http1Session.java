@@ -131,6 +131,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         receiving = new Received(head, request);
         receivingSince = Math.min(receivingSince, connection.all().sweep());
         owesContinue = HttpUtil.is100ContinueExpected(head);
+        connection.countIfFirstStale();
         connection.requestBegan();
         connection.hold(request.heldBytes());
     }

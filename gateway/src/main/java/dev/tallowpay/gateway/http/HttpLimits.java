@@ -21,7 +21,7 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
     /** Requests waiting their turn on one HTTP/1.1 connection. Later ones wait in the socket. */
     static final int PIPELINE = 64;
 
-    /** HTTP/2 requests, over all connections, that are still answered after they have waited through a long pause. */
+    /** Requests, and new connections, that are still served after they have waited through a long pause. */
     static final int STALE_BACKLOG = 64;
 
     static final int MAX_CONNECTIONS = 65_536;

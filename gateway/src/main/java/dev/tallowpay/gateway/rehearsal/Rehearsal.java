@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class Rehearsal {
     /** A whole tier that restarts is away for this much longer. */
-    public static final Duration LENGTH = Duration.ofMillis(Long.getLong("edge.ms", 1000));
+    public static final Duration LENGTH = Duration.ofSeconds(1);
 
     private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
     private static final int SECRET_BYTES = 32;
@@ -40,11 +40,10 @@ public final class Rehearsal {
             List<Script> scripts = scripts(new TokenMint(secret));
             int sent = 0;
             try {
-                for (int i = 0; i < scripts.size() || System.nanoTime() - endsAt < 0; i++) {
-                    Script script = scripts.get(i % scripts.size());
-                    play(script, stage.address());
-                    sent += script.requests();
-                }
+                do {
+                    play(scripts, stage.address());
+                    sent += scripts.stream().mapToInt(Script::requests).sum();
+                } while (System.nanoTime() - endsAt < 0);
             } catch (IOException e) {
                 LOG.log(Level.WARNING, "the rehearsal was cut short, so the first callers may wait", e);
             }
@@ -56,21 +55,26 @@ public final class Rehearsal {
     private static List<Script> scripts(TokenMint tokens) {
         var random = new SplittableRandom(1);
         List<Line> lines = Stream.generate(() -> Line.draw(tokens, random)).limit(96).toList();
-        List<Script> scripts = new ArrayList<>(List.of(Script.http2(lines), Script.http1(lines.subList(0, 8))));
-        for (int i = 0; i < 4; i++) {
+        List<Script> scripts = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            scripts.add(Script.http2(lines));
+            scripts.add(Script.http1(lines.subList(16 * i, 16 * i + 16)));
             scripts.add(Script.http1(lines.subList(i, i + 1)));
         }
-        scripts.add(Script.http2(lines.subList(0, 4)));
         return scripts;
     }
 
-    /** The gateway answers all that it was sent before the half-close, and then hangs up. */
-    private static void play(Script script, InetSocketAddress gateway) throws IOException {
+    /** All at once, so that the gateway is never idle. It answers what came before a half-close, and then hangs up. */
+    private static void play(List<Script> scripts, InetSocketAddress gateway) throws IOException {
+        if (scripts.isEmpty()) {
+            return;
+        }
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
             socket.setSoTimeout(READ_TIMEOUT_MILLIS);
             socket.connect(gateway, READ_TIMEOUT_MILLIS);
-            socket.getOutputStream().write(script.bytes());
+            socket.getOutputStream().write(scripts.getFirst().bytes());
             socket.shutdownOutput();
+            play(scripts.subList(1, scripts.size()), gateway);
             socket.getInputStream().transferTo(OutputStream.nullOutputStream());
         }
     }

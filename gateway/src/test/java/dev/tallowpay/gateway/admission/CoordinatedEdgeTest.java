@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Half the crowd is our own client; the other half comes back every second, at any gateway, whatever it is told. */
 class CoordinatedEdgeTest {
@@ -86,6 +89,46 @@ class CoordinatedEdgeTest {
         Arrays.stream(intentions)
                 .forEach(intention -> bench.ask(request.build(), intention, verdict -> replies.add(verdict.reply())));
         assertThat(replies).hasSize(callers).hasOnlyElementsOfType(Reply.Answer.class);
+    }
+
+    /** Callers wait half a second to connect and then go to the other gateway, where some arrive after the cut has healed. */
+    @Test
+    void markedCallersWhoGaveUpOnACutGatewayStayUnderTheBoundWhenItHeals() {
+        var bench = new EdgeBench(2);
+        firstAttempts(bench, 2, (gateway, at) -> {
+            boolean cut = gateway == 0 && at > 10 * SECOND && at < 13 * SECOND;
+            bench.after(Duration.ofMillis(cut ? 500 : 0), () -> sendFirst(bench, cut ? 1 : gateway));
+        });
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        assertThat(Arrays.stream(bench.forwarded, 110, 130).sum()).isGreaterThan((int) (0.95 * 2 * 2 * PER_GATEWAY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400, 1000})
+    void theEndOfADelayOnTheCallersLinkStaysUnderTheBound(int delayMillis) {
+        var bench = new EdgeBench(2);
+        firstAttempts(bench, 2, (gateway, at) -> {
+            long delay = at < 10 * SECOND ? 0 : Math.clamp(14 * SECOND - at, 0, delayMillis * 1_000_000L);
+            bench.after(Duration.ofNanos(delay), () -> sendFirst(bench, gateway));
+        });
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        assertThat(Arrays.stream(bench.forwarded, 115, 135).sum()).isGreaterThan((int) (0.95 * 2 * 2 * PER_GATEWAY));
+    }
+
+    private void firstAttempts(EdgeBench bench, int gateways, BiConsumer<Integer, Long> travel) {
+        bench.after(Duration.ofNanos((long) (random.nextExponential() * SECOND / (PER_GATEWAY * gateways))), () -> {
+            organic[(int) (bench.nanos() * 10 / SECOND)]++;
+            travel.accept(random.nextInt(gateways), bench.nanos());
+            firstAttempts(bench, gateways, travel);
+        });
+    }
+
+    private void sendFirst(EdgeBench bench, int gateway) {
+        sendOurs(bench, gateway, random.nextLong(), 1, bench.nanos() + PATIENCE, null, false);
     }
 
     private void arrive(EdgeBench bench, int gateways, Manner manner, boolean mixed) {

@@ -19,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whatever waited through a freeze, wherever it waited, counts from before the freeze; nothing else does. */
@@ -170,27 +171,50 @@ class ArrivalTest {
         }
     }
 
-    @Test
-    void aDeepBacklogIsDroppedUnreadHoweverItIsSpreadButALoneRequestIsAnswered() throws Exception {
-        int connections = 20;
-        Runnable thaw = gateway.freeze();
+    @ParameterizedTest
+    @CsvSource({"HTTP_2,20,64,false", "HTTP_1,200,1,false", "HTTP_1,200,1,true", "HTTP_2,200,1,true"})
+    void aDeepBacklogIsDroppedUnreadHoweverItIsSpreadAndTheNextCallerIsServed(
+            Protocol protocol, int connections, int requestsEach, boolean connectedBefore) throws Exception {
         List<Wire> crowd = new ArrayList<>();
-        for (int i = 0; i < connections; i++) {
-            crowd.add(Protocol.HTTP_2.over(gateway.socket()));
-            for (int request = 0; request < HttpLimits.STALE_BACKLOG; request++) {
-                crowd.getLast().send(Call.checkout(i + "-" + request));
-            }
+        while (connectedBefore && crowd.size() < connections) {
+            crowd.add(warm(protocol, gateway.socket()));
         }
-        try (Wire lone = Protocol.HTTP_2.over(gateway.socket())) {
-            lone.send(Call.checkout("lone"));
-            Thread.sleep(2_100);
-            thaw.run();
+        arrivals.clear();
+        Runnable thaw = gateway.freeze();
+        while (crowd.size() < connections) {
+            crowd.add(protocol.over(gateway.socket()));
+        }
+        for (int i = 0; i < connections * requestsEach; i++) {
+            crowd.get(i % connections).send(Call.checkout("k" + i));
+        }
+        Thread.sleep(2_100);
+        thaw.run();
+        letTurnsPass();
+        letTurnsPass();
 
-            assertThat(lone.read().status()).isEqualTo(201);
-            letTurnsPass();
-            assertThat(arrivals.size()).isLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + connections + 1);
+        try (Wire next = protocol.over(gateway.socket())) {
+            assertThat(next.call(Call.checkout("next")).status()).isEqualTo(201);
         }
+        assertThat(arrivals.keySet()).filteredOn(key -> key.startsWith("k")).hasSizeLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + 1);
         for (Wire wire : crowd) {
+            wire.close();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFewCallersWhoConnectedDuringALongPauseAreAnswered(Protocol protocol) throws Exception {
+        Runnable thaw = gateway.freeze();
+        List<Wire> few = new ArrayList<>();
+        while (few.size() < HttpLimits.STALE_BACKLOG) {
+            few.add(protocol.over(gateway.socket()));
+            few.getLast().send(Call.checkout("k" + few.size()));
+        }
+        Thread.sleep(2_100);
+        thaw.run();
+
+        for (Wire wire : few) {
+            assertThat(wire.read().status()).isEqualTo(201);
             wire.close();
         }
     }

@@ -42,7 +42,10 @@ public final class CoordinatedEdge implements Edge {
         paths = new Paths(loop, node.roster().shards(), retryShare, metrics);
         var neighbours = new Neighbours(node);
         reception = new Reception(
-                loop, new UnansweredIntentions(loop, neighbours), RowHolds.forUnmarked(loop, neighbours, memory), RowHolds.forMarked(loop, neighbours));
+                loop,
+                new UnansweredIntentions(loop, neighbours),
+                RowHolds.forUnmarked(loop, neighbours, memory),
+                RowHolds.forMarked(loop, neighbours));
         staleWork = new StaleWorkFilter(loop);
     }
 

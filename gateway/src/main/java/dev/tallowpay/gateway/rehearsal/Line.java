@@ -16,7 +16,8 @@ record Line(String method, String path, Map<String, String> headers, String body
     /** Mostly checkouts, from clients that mark their attempts and from those that do not. */
     static Line draw(TokenMint tokens, RandomGenerator random) {
         String key = new UUID(random.nextLong(), random.nextLong()).toString();
-        String token = tokens.mint("shopper:" + random.nextInt(1_000_000), Instant.now().plusSeconds(3_600));
+        String token = tokens.mint(
+                "shopper:" + random.nextInt(1_000_000), Instant.now().plusSeconds(3_600));
         Map<String, String> headers = new LinkedHashMap<>();
         headers.put("authorization", "Bearer " + token);
         headers.put("content-type", "application/json");

@@ -54,7 +54,8 @@ public final class Rehearsal {
     /** Short connections too, since accepting and closing is most of what some callers cost. */
     private static List<Script> scripts(TokenMint tokens) {
         var random = new SplittableRandom(1);
-        List<Line> lines = Stream.generate(() -> Line.draw(tokens, random)).limit(96).toList();
+        List<Line> lines =
+                Stream.generate(() -> Line.draw(tokens, random)).limit(96).toList();
         List<Script> scripts = new ArrayList<>();
         for (int i = 0; i < 3; i++) {
             scripts.add(Script.http2(lines));

@@ -85,14 +85,16 @@ final class Stage implements AutoCloseable {
     }
 
     private static RpcNode start(Tier tier, InetSocketAddress pricing, byte[] secret) {
-        List<Peer> peers = new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT), new Peer(Tier.PRICING, 0, pricing)));
+        List<Peer> peers =
+                new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT), new Peer(Tier.PRICING, 0, pricing)));
         // Never dialled. A roster counts its shards by them.
         for (int replica = 0; replica < Roster.REPLICAS; replica++) {
             peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
         }
         var roster = new Roster(peers);
         return RpcNode.start(
-                new RpcSettings(roster.tier(tier).getFirst(), roster, secret, null, RetryBudget.MAX_SHARE, Duration.ZERO),
+                new RpcSettings(
+                        roster.tier(tier).getFirst(), roster, secret, null, RetryBudget.MAX_SHARE, Duration.ZERO),
                 new CoordinatedPolicy(),
                 WorkObserver.NONE);
     }

@@ -195,7 +195,9 @@ class ArrivalTest {
         try (Wire next = protocol.over(gateway.socket())) {
             assertThat(next.call(Call.checkout("next")).status()).isEqualTo(201);
         }
-        assertThat(arrivals.keySet()).filteredOn(key -> key.startsWith("k")).hasSizeLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + 1);
+        assertThat(arrivals.keySet())
+                .filteredOn(key -> key.startsWith("k"))
+                .hasSizeLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + 1);
         for (Wire wire : crowd) {
             wire.close();
         }

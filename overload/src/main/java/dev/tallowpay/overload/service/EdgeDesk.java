@@ -18,7 +18,11 @@ final class EdgeDesk implements Desk {
     private final RetryPath path;
 
     EdgeDesk(double share, Clock clock) {
-        reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)), new SurgeHold(clock, 0), new SurgeHold(clock, 0));
+        reception = new Reception(
+                clock,
+                new Keys(new RecentHashes(REMEMBERED_KEYS, clock)),
+                new SurgeHold(clock, 0),
+                new SurgeHold(clock, 0));
         path = new RetryPath(clock, new RateMeter(clock.nanos()), share);
     }
 

@@ -5,8 +5,13 @@ import java.time.Duration;
 class InferredDelayLimitTest extends LimitBehaviour {
     /** Each caller learns its own baseline, and the one whose baseline is highest gets the most. */
     @Override
-    double unevenness() {
-        return 0.45;
+    double leastPart() {
+        return 0.5;
+    }
+
+    @Override
+    double greatestPart() {
+        return 2;
     }
 
     @Override

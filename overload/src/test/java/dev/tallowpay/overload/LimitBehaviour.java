@@ -14,8 +14,10 @@ abstract class LimitBehaviour {
 
     abstract ConcurrencyLimit limit(Duration target, Clock clock);
 
-    /** How far a caller's part of a shared bottleneck may be from an equal one. */
-    abstract double unevenness();
+    /** The least that a caller may get of a shared bottleneck, where an equal part is 1. */
+    abstract double leastPart();
+
+    abstract double greatestPart();
 
     @Test
     void servesEverythingAgainAfterOverloadWithMixedFastAndSlowCalls() {
@@ -66,7 +68,7 @@ abstract class LimitBehaviour {
                 .toList();
         seeded.time.runUntil(603);
         for (Traffic caller : callers) {
-            assertThat(caller.goodPerSecond(540, 600)).isBetween(250 * (1 - unevenness()), 250 * (1 + unevenness()));
+            assertThat(caller.goodPerSecond(540, 600)).isBetween(250 * leastPart(), 250 * greatestPart());
             assertThat(caller.p99Millis(540, 600)).isLessThan(100);
         }
     }

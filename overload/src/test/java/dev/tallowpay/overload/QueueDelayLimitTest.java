@@ -8,8 +8,13 @@ import org.junit.jupiter.api.Test;
 
 class QueueDelayLimitTest extends LimitBehaviour {
     @Override
-    double unevenness() {
-        return 0.2;
+    double leastPart() {
+        return 0.8;
+    }
+
+    @Override
+    double greatestPart() {
+        return 1.2;
     }
 
     @Override

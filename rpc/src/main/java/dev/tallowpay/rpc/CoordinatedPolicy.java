@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Tallowpay's overload control: a gate on every route out, and a door on the way in. One for each node. */
 public final class CoordinatedPolicy implements Policy {
+    /** The edge should shed first: a call that is refused further in has already waited in the queues on its way. */
+    private static final int BACKSTOP_FACTOR = 4;
+
     private @Nullable GateMetrics metrics;
 
     @Override
     public Service outbound(Node node, Tier to, Flow flow, int shard, Service wire) {
-        var gate = new Gate(new QueueDelayLimit(flow.queueTarget(), node.loop()), node.loop());
+        boolean backstop = flow.live() && node.self().tier() != Tier.GATEWAY;
+        var target = flow.queueTarget().multipliedBy(backstop ? BACKSTOP_FACTOR : 1);
+        var gate = new Gate(new QueueDelayLimit(target, node.loop()), node.loop());
         if (metrics == null) {
             metrics = new GateMetrics(node.metrics());
         }

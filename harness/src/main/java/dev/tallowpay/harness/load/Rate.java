@@ -6,14 +6,8 @@ import java.util.List;
 /**
  * Requests a second over time: straight lines between points, level before the first and after the
  * last. Two points at the same time make a step.
- *
- * <p>A long warm-up climbs to the first rate, since hundreds of cold JVMs on one machine need CPU to compile.
  */
 public record Rate(List<Point> points) {
-    private static final double LEVEL_WARM_UP_NANOS = 30e9;
-    private static final double CLIMB_NANOS = 120e9;
-    private static final double LEAST_SHARE = 0.25;
-
     /** The rate at a time since the run's start. */
     public record Point(Duration at, double perSecond) {
         public Point {
@@ -38,7 +32,7 @@ public record Rate(List<Point> points) {
     double perSecondAt(long nanos) {
         Point before = points.getFirst();
         if (nanos < before.at().toNanos()) {
-            return before.perSecond() * Math.clamp(1 + (nanos + LEVEL_WARM_UP_NANOS) / CLIMB_NANOS, LEAST_SHARE, 1);
+            return before.perSecond();
         }
         for (Point point : points) {
             long to = point.at().toNanos();

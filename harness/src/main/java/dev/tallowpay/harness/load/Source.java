@@ -25,7 +25,9 @@ interface Source {
     }
 
     private static double perSecond(Rate rate, Callers callers, Span span, long at) {
-        return rate.perSecondAt(at - span.zero()) * span.volume().applyAsDouble(at) * callers.crowd.share();
+        return rate.perSecondAt(Math.max(0, at - span.zero()))
+                * span.volume().applyAsDouble(at)
+                * callers.crowd.share();
     }
 
     private static Source bursts(Rate rate, int burst, Callers callers, Span span, RandomGenerator random) {

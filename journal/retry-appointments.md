@@ -1,0 +1,43 @@
+# Retries are appointments, at a sixth of first attempts
+
+## Problem
+
+No tier may see more than 1.2 times its organic load, yet a checkout that met a 4 s stall should still finish. A device
+calls once in 25 s, so any budget that it keeps itself is always full.
+
+## Options
+
+From a model made before the system (Poisson arrivals, no queues, one seed); worst 1 s ratio, and the share of a 4 s
+stall's checkouts that finish within 30 s:
+
+| Scheme | Ratio | Finished |
+|---|---|---|
+| Three jittered retries from each device | 2.74 | 96% |
+| A shared budget, spent at the moment of refusal | 1.14 | 4% |
+| Appointments at 15% | 1.15 | 99.9% |
+| Appointments at 18% | 1.18 | 100% |
+
+docs/comparison.md has the same choice measured on the real system.
+
+## Choice
+
+Appointments, at 1/6. The share is squeezed from both sides:
+
+- Slots that fall inside the stall are wasted and booked again, so the last caller waits about `D x (1/s + 1 - s)`. With the
+  150 ms that detection adds, 30 s of patience needs `s` of 0.16 or more.
+- A window of 1,000 Poisson arrivals varies by 3%, and a hiccup of 20 ms moves another 2% into the next second.
+
+**A ticket is good only where it was issued.** The starting design signed tickets with the cluster's secret. "Once" would then
+need shared state, and "on time" shared clocks. With a key for each process both are exact and local. The price is that a
+load balancer should keep a caller on one gateway.
+
+**One book for each flow and shard.** A book for the whole gateway would drain one shard's backlog at 2.7 times that shard's
+load, just as it recovers. The price is chance: a small book can overflow while its neighbour has room.
+
+## What the real system added
+
+- At 49,000 checkouts/s the ratio reached 1.196, against 1.169 to 1.176 at 21,000: pauses bunch first attempts on top of a
+  full book. A call that waited 15 ms longer than usual now displaces one retry (`BurstGuard`).
+- **Wrong guess: a gateway with traffic has budget.** Budgets are per flow, but the allowance for a quiet system looked at the
+  whole gateway. In a run of checkouts alone, a refused attempt to close a key was a retry that nothing funded, and took 26 s.
+  Then the audit found that its hint came from the same book, up to 30 s away. A close is now never a retry.

@@ -45,8 +45,8 @@ What appointments add is that the bound does not depend on the stall being short
 ## Mistakes that flattered us
 
 - **The checker marked naive's right answers wrong.** When an inner tier resends an attempt, the answer is a replay of
-  that same attempt, which the checker held to be impossible. Naive seemed to finish 77.7% at 2,000/s; all of the 1,899
-  "wrong" answers were of this kind.
+  that same attempt, which the checker held to be impossible. Naive seemed to finish 77.7% at 2,000/s; the "wrong" answers
+  that the report showed were of this kind.
 - **Naive ran out of memory because of us.** To carry no deadline, the first version sent a deadline two minutes off and
   kept a timer of its own. The transport remembers a call until its deadline, so every abandoned try stayed in the
   gateway, which died with a full heap. A real client forgets a call that has timed out. Now the caller sends its

@@ -64,3 +64,6 @@ had closed its first doubted key, the first request other than a checkout that a
 Two things changed before the next runs: the JVMs no longer compile on the assumption that an untaken branch stays
 untaken, and the harness closes a few applied keys during the warm-up. Recovery was then 0.1 s on all three seeds. We did
 not measure the two apart. The rivals' hot paths are the same code, so every row in the docs' main tables was measured again.
+
+The same change moved naive's tipping point. Before it, naive needed 44 s to recover at 5,000 checkouts/s and did not
+recover at 7,500; after it, 3.9 s at 5,000. At 10,000 it stayed down on every run, before and after.

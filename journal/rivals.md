@@ -66,4 +66,4 @@ untaken, and the harness closes a few applied keys during the warm-up. Recovery 
 not measure the two apart. The rivals' hot paths are the same code, so every row in the docs' main tables was measured again.
 
 The same change moved naive's tipping point. Before it, naive needed 44 s to recover at 5,000 checkouts/s and did not
-recover at 7,500; after it, 3.9 s at 5,000. At 10,000 it stayed down on every run, before and after.
+recover at 7,500; after it, 3.9 s and 40 s. At 10,000 it stayed down on every run, before and after.

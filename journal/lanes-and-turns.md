@@ -17,7 +17,7 @@ These were reasoned from those measurements; the alternatives were not built.
   a store leader has six busy links in place of 60, and one shard's trouble stays in its lane. Lanes are capped at ten, so a
   gateway prefers at most 20 pricing nodes in a cluster of any size (`LaneTest`).
 - **No periodic heartbeat on busy links.** Every reply carries a time stamp and proves life; a ping goes out only when a
-  reply is 40 ms overdue, or after 2 s of nothing.
+  reply is 40 ms overdue, or after 15 s of nothing.
 - **The caller translates deadlines.** A stamp is made before it is read, so the largest `stamp - read time` is a safe lower
   bound on the clock offset, and needs no round trip. `PeerClockTest` checks it under drift and 4 s pauses.
 

@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 final class Heartbeat {
     private static final long OVERDUE_NANOS = Duration.ofMillis(40).toNanos();
-    private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long IDLE_NANOS = Duration.ofSeconds(15).toNanos();
     private static final long SILENT_NANOS = Duration.ofMillis(90).toNanos();
 
     private long heardAt;

@@ -17,8 +17,8 @@ final class Listener {
     private static final int MAX_CONNECTIONS = 8192;
     private static final Duration SWEEP = Duration.ofSeconds(5);
 
-    /** Peers ping every few seconds, so one that is quiet this long is gone, or was never a peer. */
-    private static final long ABANDONED_NANOS = Duration.ofSeconds(30).toNanos();
+    /** Peers ping several times in this span, so one that is quiet this long is gone, or was never a peer. */
+    private static final long ABANDONED_NANOS = Duration.ofSeconds(45).toNanos();
 
     private final TurnLoop loop;
     private final RpcSettings settings;

@@ -88,6 +88,9 @@ final class Route implements Service {
             return preferred;
         }
         int count = findUsable(place);
+        if (count == 0) {
+            doubtStandings(now);
+        }
         if (count <= 1) {
             return count == 0 ? null : usable[0];
         }
@@ -95,6 +98,16 @@ final class Route implements Service {
         Candidate one = usable[first];
         Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
         return random.nextDouble() < spill(one, other, now) ? other : one;
+    }
+
+    /** Idle links are seldom pinged, so a peer that says it stands by may since have lost power and come back to lead. */
+    private void doubtStandings(long now) {
+        for (Candidate candidate : candidates) {
+            Outgoing connection = candidate == null ? null : candidate.link.open();
+            if (connection != null) {
+                connection.heartbeat().sent(now);
+            }
+        }
     }
 
     private static double spill(Candidate from, Candidate to, long now) {

@@ -41,7 +41,9 @@ final class Database implements AutoCloseable {
     static Database open(Path folder, MemoryBudget memory) throws IOException {
         Tuning tuning = new Tuning(memory);
         try {
-            return new Database(folder, tuning, RocksDB.open(tuning.options(), folder.toString()));
+            RocksDB db = RocksDB.open(tuning.options(), folder.toString());
+            ReadAhead.start(db.getLiveFilesMetaData());
+            return new Database(folder, tuning, db);
         } catch (RocksDBException e) {
             tuning.close();
             throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);

@@ -17,6 +17,7 @@ public final class Reception {
     /** Assumed of a caller who does not say. */
     private static final long USUAL_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LEAST_HINT_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -53,6 +54,10 @@ public final class Reception {
             return Visit.WALK_IN;
         }
         boolean late = arrears.isLate(attempt.arrivedAt());
+        if (clock.nanos() - attempt.arrivedAt() > STALE_NANOS) {
+            // It is about to be dropped, and must not take a live caller's share of a hold with it.
+            return Visit.FIRST;
+        }
         boolean surge = (attempt.number() == 0 ? unmarkedHold : markedHold).isSurge();
         return late || surge ? Visit.WALK_IN : Visit.FIRST;
     }

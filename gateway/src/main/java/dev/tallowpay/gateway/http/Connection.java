@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Input that has waited this long may have filled the receive window. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** How long the calls in flight on a connection that is being shed have for their answers. */
+    private static final Duration LAST_ANSWERS = Duration.ofMillis(200);
+
     private final Connections all;
     private final Channel channel;
     private final InputAge age;
@@ -28,6 +32,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean lastBufferFull;
     private long readAt;
     private boolean hadStale;
+    private boolean deaf;
+    private boolean pushedBack;
 
     private int inProgress;
     private long activeIn;
@@ -63,6 +69,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
         }
         lastBufferFull = !input.isWritable();
+        if (deaf || all.saturation().sheds(input.readableBytes(), lagNanos(), now())) {
+            input.release();
+            stopListening();
+            return;
+        }
         if (session != null) {
             session.onInput(input.readableBytes());
         }
@@ -133,6 +144,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** How long input has waited for the loop, leaving out what it waited on the link or behind its own pipeline. */
+    private long lagNanos() {
+        return now() - (pushedBack ? all.horizon().nanos() : age.inSocketSince());
+    }
+
+    /** No GOAWAY: it would invite the caller to send everything again at once. */
+    private void stopListening() {
+        if (!deaf) {
+            deaf = true;
+            all.count(Connections.Drop.SATURATED);
+            all.loop().after(LAST_ANSWERS, this::abort);
+        }
+        if (idle()) {
+            abort();
+        }
+    }
+
     private boolean stale() {
         return StaleBacklog.isStale(readAt - age.arrivedAt());
     }
@@ -141,6 +169,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void setReading(boolean on) {
         if (on != channel.config().isAutoRead()) {
             channel.config().setAutoRead(on);
+            pushedBack = true;
             if (on) {
                 age.leaveUnread(now());
             }

@@ -7,6 +7,7 @@ import io.netty.util.AsciiString;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ final class Connections {
     /** Why the server hung up. */
     enum Drop {
         IDLE,
+        SATURATED,
         SLOW_READER,
         STALE_BACKLOG,
         TOO_MANY_CONNECTIONS,
@@ -36,6 +38,7 @@ final class Connections {
     private final HttpLimits limits;
     private final RequestHandler handler;
     private final Horizon horizon;
+    private final Saturation saturation;
     private final long sweepsPerIdleLimit;
     private final Gauge openGauge;
     private final Counter dropped;
@@ -57,6 +60,7 @@ final class Connections {
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
+        this.saturation = new Saturation(limits.lateBytes(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, loop.nanos());
         this.openGauge = Gauge.builder()
                 .name("tallowpay_http_connections")
                 .help("Open connections from callers.")
@@ -183,7 +187,7 @@ final class Connections {
         }
     }
 
-    private void count(Drop cause) {
+    void count(Drop cause) {
         dropped.labelValues(cause.name().toLowerCase(Locale.ROOT)).inc();
     }
 
@@ -209,6 +213,10 @@ final class Connections {
 
     StaleBacklog staleBacklog() {
         return staleBacklog;
+    }
+
+    Saturation saturation() {
+        return saturation;
     }
 
     Horizon horizon() {

@@ -13,8 +13,9 @@ import java.time.Duration;
  *     connection that holds most is dropped
  * @param idle how long a connection may stay open with nothing in progress
  * @param slow how long a caller may take to send one request, or leave answers unread
+ * @param lateBytes input that is read however far behind the gateway is; past that, it may shed connections
  */
-public record HttpLimits(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
+public record HttpLimits(int connections, int streams, long heldBytes, Duration idle, Duration slow, long lateBytes) {
     public static final int BODY_BYTES = 32 * 1024;
     public static final int HEADER_BYTES = 8 * 1024;
 
@@ -34,7 +35,13 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
             4_096,
             Math.min(64 << 20, HEAP_BYTES / 6),
             Duration.ofSeconds(120),
-            Duration.ofSeconds(10));
+            Duration.ofSeconds(10),
+            256 * 1024);
+
+    /** The same limits, for a server that reads all its input however long that takes. */
+    public HttpLimits neverShedding() {
+        return new HttpLimits(connections, streams, heldBytes, idle, slow, Long.MAX_VALUE);
+    }
 
     /** Callers get half of it, so that the node can still accept, evict and dial. */
     private static long openFileLimit() {

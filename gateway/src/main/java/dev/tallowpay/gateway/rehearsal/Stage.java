@@ -5,6 +5,7 @@ import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Peer;
@@ -52,7 +53,7 @@ final class Stage implements AutoCloseable {
             pricing.advertise(Standing.SERVING);
         });
         gateway = start(Tier.GATEWAY, pricing.address(), secret);
-        var settings = new GatewaySettings(ANY_PORT, secret, null);
+        var settings = new GatewaySettings(ANY_PORT, secret, null, HttpLimits.DEFAULT.neverShedding());
         role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
                 .join();
     }

@@ -32,7 +32,7 @@ class ArrivalTest {
     private final TestGateway gateway = new TestGateway((attempt, done) -> {
         arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
         done.accept(TestGateway.receipt(attempt));
-    });
+    }, HttpLimits.DEFAULT.neverShedding(), null);
 
     private Wire warm(Protocol protocol, Socket socket) throws IOException {
         Wire wire = protocol.over(socket);

@@ -87,8 +87,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         reading = false;
         context.fireChannelReadComplete();
-        if (hadStale) {
-            // This turn may be a long one, with the whole accept queue still to clear.
+        if (readAt - age.arrivedAt() > PAUSE_NANOS) {
+            // This turn may be a long one, with a backlog and the accept queue still to clear.
             flush();
         }
         all.enforceHeldLimit();

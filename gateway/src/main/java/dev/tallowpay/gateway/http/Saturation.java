@@ -13,7 +13,7 @@ final class Saturation {
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
 
     /** How long a stale backlog is worked on. It leaves time for those refusals to go out within the promised 100 ms. */
-    private static final long CATCH_UP_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long CATCH_UP_NANOS = Duration.ofMillis(30).toNanos();
 
     /** Reads further apart than this had a pause or a lull between them. A CPU quota's gaps are shorter. */
     private static final long BREAK_NANOS = Duration.ofMillis(100).toNanos();

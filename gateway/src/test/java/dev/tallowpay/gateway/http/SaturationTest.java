@@ -16,7 +16,7 @@ class SaturationTest {
     void afterAPauseTheBacklogIsReadBrieflyAndTheRestIsShed() {
         read(1_000, 2, 0.5);
         now += 1_000 * MILLI;
-        assertThat(read(40, 1_000, 1)).isZero();
+        assertThat(read(30, 1_000, 1)).isZero();
         assertThat(read(20, 1_000, 1)).isGreaterThan(15);
         assertThat(read(1_000, 30, 0.5)).isZero();
     }

@@ -31,4 +31,4 @@ honest growth. Silence is measured up to a request's earliest arrival, so the ga
 
 At 25,500/s the healed cut never broke the bound (1.03), since that generator's devices keep their connections. There the row's hold first made things worse:
 the dead backlog counted as the cut gateway's demand, and took the share of its neighbour's live callers. Recovery went from 0.1 to 0.4 s, and refusal p99 from 37 to
-124 ms. Stale requests now count towards no hold.
+124 ms. Stale requests now count towards no hold, which gave 0.3 s and 78 ms.

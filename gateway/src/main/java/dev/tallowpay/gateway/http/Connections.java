@@ -60,7 +60,8 @@ final class Connections {
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
-        this.saturation = new Saturation(limits.lateBytes(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, loop.nanos());
+        this.saturation = new Saturation(
+                limits.lateBytes(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, loop.nanos());
         this.openGauge = Gauge.builder()
                 .name("tallowpay_http_connections")
                 .help("Open connections from callers.")

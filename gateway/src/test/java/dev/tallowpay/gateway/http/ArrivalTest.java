@@ -29,10 +29,13 @@ class ArrivalTest {
     private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
 
     @AutoClose
-    private final TestGateway gateway = new TestGateway((attempt, done) -> {
-        arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
-        done.accept(TestGateway.receipt(attempt));
-    }, HttpLimits.DEFAULT.neverShedding(), null);
+    private final TestGateway gateway = new TestGateway(
+            (attempt, done) -> {
+                arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
+                done.accept(TestGateway.receipt(attempt));
+            },
+            HttpLimits.DEFAULT.neverShedding(),
+            null);
 
     private Wire warm(Protocol protocol, Socket socket) throws IOException {
         Wire wire = protocol.over(socket);

@@ -28,7 +28,10 @@ class LimitsTest {
     private final HeldEdge edge = new HeldEdge();
 
     private TestGateway gateway(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
-        return new TestGateway(edge, new HttpLimits(connections, streams, heldBytes, idle, slow, HttpLimits.DEFAULT.lateBytes()), null);
+        return new TestGateway(
+                edge,
+                new HttpLimits(connections, streams, heldBytes, idle, slow, HttpLimits.DEFAULT.lateBytes()),
+                null);
     }
 
     @ParameterizedTest

@@ -20,8 +20,8 @@ public final class RetryPlan {
     /** How long past an attempt's deadline to listen for the answer, which may hold a ticket. */
     public static final Duration ANSWER_GRACE = Duration.ofMillis(250);
 
-    /** The least patience that an attempt needs to have a chance. */
-    static final long LAST_CALL_NANOS = Duration.ofMillis(100).toNanos();
+    /** The least patience that an attempt needs to have a chance, and to outlast the link, where no server sees it age. */
+    static final long LAST_CALL_NANOS = Duration.ofMillis(400).toNanos();
 
     private RetryPlan() {}
 

@@ -1,7 +1,6 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.AllInOne;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.net.Proxy;
@@ -10,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Makes the AOT cache that all nodes start from. One JVM runs a whole tiny cluster while this one sends it each kind of
@@ -37,7 +38,10 @@ public final class Training {
                     "the training run failed, having logged:\n" + Files.readString(dir.resolve("logs/gateway-0.log")),
                     e);
         } finally {
-            Folders.delete(dir);
+            try (Stream<Path> files = Files.walk(dir)) {
+                files.sorted(Comparator.reverseOrder())
+                        .forEach(file -> file.toFile().delete());
+            }
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * <p>The tier is a ring of length 1, which callers divide among themselves without overlap, so the
  * load is even whatever the two tiers' sizes. Gateways divide it by shard first. A shard's traffic
  * thus runs through the same few pricing and ledger nodes, where it fills batches, and a node has the
- * same handful of links in a cluster of any size.
+ * same handful of links to the next tier in a cluster of any size.
  *
  * @param start where the stretch begins, from 0 to 1
  * @param detours the steps round the ring at which to look for a peer, in order

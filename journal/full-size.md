@@ -1,7 +1,7 @@
 # 250 processes on one machine
 
 **Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. It was
-**not reached**. The same machine carries that load on `compact`. All runs below are on an otherwise idle 32-core AMD EPYC virtual
+**not reached**. The same machine carries that load on `compact`. Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
 machine, three for each row, taken in turn.
 
 ## First try: the harness fell over
@@ -30,7 +30,43 @@ no run compared them with C2 under the repaired harness.
 **Wrong guesses.** An estimate from the bare forwarder put the whole at about 25 cores, and a longer warm-up was expected to settle it.
 Instead the inner tiers use 17 cores to serve a tenth of the load, so their cost follows turns and links, not requests. Goodput this far
 under the offered rate also suggests that limits which follow queueing delay mistake a wait for a CPU for overload, while refusing
-70,000/s keeps the machine full. That was not tested, and neither was the highest rate that this topology holds on one machine.
+70,000/s keeps the machine full. The third try follows that up. The highest rate that this topology holds on one machine was not measured.
+
+## Third try: the limit was at its floor
+
+The collapse was the concurrency limit at its floor: the pause between turns, of which a checkout's path has eight, was counted as
+queueing. 400 routes with 2 calls each and a round trip of 80 ms carry 10,000/s, which is what the second try saw. The fix is "Do not
+count the pause between turns as queueing".
+
+**A half-size model** had 20 gateways, 60 pricing nodes, 30 ledgers and 15 stores on 16 cores, with builds running on some of those
+cores, and a ramp to 40,000/s. One run each:
+
+| Compiler and pause | Reached 40,000/s after | Then |
+|---|---|---|
+| C1 in pricing and ledgers, 4 ms | about 95 s of load | held it for the last 6 s |
+| C2 everywhere, 3 ms | about 100 s | fell back to 31,000-35,000/s; in the last 20 s, p50 40 ms, p99 241 ms, 91% good |
+
+Over its ramp the first used 3.7, 4.3, 2.9 and 3.5 cores, from gateways to stores. Its profile at 22,000/s was pricing 29%, ledgers 20%,
+stores 19%, gateways 17% and the generator 5%; 20% of the whole was in the kernel.
+
+**At full size the fix was not enough.** `./tallowpay drill peak --topology tallowpay` ran on a fresh 32-core virtual machine, old and
+new in turn. Old is bba0cfe, with a 100 s warm-up; new is b495cd2, with the fix, a 130 s warm-up and other changes. Goodput is in
+thousands a second, of 80 offered, over the 2 s up to each time after the warm-up. The ledgers stall from 10 s to 14 s. Cores are means
+over those 70 s. The last column is how long the virtual CPUs waited for the host's in all, of about 9,400 core-seconds a run.
+
+| Run | 10 s | 20 s | 30 s | 40 s | 50 s | 60 s | 70 s | Pricing | Ledgers | Stores | Wait in s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Old 1 | 15.7 | 14.2 | 13.6 | 14.9 | 16.5 | 17.3 | 20.9 | 7.5 | 3.7 | 6.4 | 45 |
+| New 1 | 14.9 | 12.7 | 17.3 | 19.4 | 17.8 | 12.3 | 13.2 | 6.1 | 3.3 | 5.9 | 721 |
+| Old 2 | 10.6 | 9.6 | 10.3 | 11.2 | 15.1 | 15.3 | 18.1 | 7.2 | 3.6 | 6.1 | 580 |
+| New 2 | 26.0 | 27.7 | 27.3 | 27.0 | 25.7 | 29.0 | 31.7 | 7.2 | 3.9 | 6.6 | 186 |
+| Old 3 | 9.4 | 8.8 | 9.2 | 11.2 | 10.7 | 9.8 | 7.5 | 6.1 | 3.2 | 5.7 | 955 |
+
+A third new run was stopped for lack of time while it set prices. The other five were stopped after 288 s, in their audits, so none has
+a verdict on any promise. The script kept neither latencies nor the cores of the gateways and the generator.
+
+The best run carried a third of the load before the stall. For both commits goodput falls as the wait for the host rises, and the ranges
+overlap, so these runs suggest a gain and do not establish one. The half-size model did not predict the full size; why is not known.
 
 ## The same load on `compact`
 

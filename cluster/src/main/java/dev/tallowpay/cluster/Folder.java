@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -17,6 +18,9 @@ import java.util.function.Supplier;
 record Folder(Path dir) {
     /** File locks belong to the process, so its threads must take turns before they ask for one. */
     private static final Object THREADS = new Object();
+
+    private static final String OWNER_ONLY = "rw-------";
+    private static final String WORLD_READABLE = "rw-r--r--";
 
     Folder {
         dir = dir.toAbsolutePath().normalize();
@@ -129,21 +133,27 @@ record Folder(Path dir) {
                 : Optional.empty();
     }
 
-    /** Replaces a file in one step. Only its owner can read it, as with every file written here. */
+    /** Replaces a file in one step. Only its owner can read it. */
     void write(Path file, String text) {
-        replace(file, text, false);
+        replace(file, text, OWNER_ONLY, false);
     }
 
-    /** The same for a file that must outlast a power cut. */
+    /** The same for a file that holds no secret and that other users' programs, such as Prometheus, read. */
+    void publish(Path file, String text) {
+        replace(file, text, WORLD_READABLE, false);
+    }
+
+    /** As {@link #write}, for a file that must outlast a power cut. */
     void writeDurably(Path file, String text) {
-        replace(file, text, true);
+        replace(file, text, OWNER_ONLY, true);
     }
 
-    private static void replace(Path file, String text, boolean durably) {
+    private static void replace(Path file, String text, String permissions, boolean durably) {
         Path parent = file.resolveSibling(".");
         try {
             Files.createDirectories(parent.normalize());
             Path draft = Files.writeString(Files.createTempFile(parent, ".", ".draft"), text);
+            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
             if (durably) {
                 sync(draft);
             }

@@ -33,8 +33,8 @@ final class Manifest {
             node.put("admin_url", slot.adminUrl().toString());
             node.put("host", slot.host().name()).put("zone", slot.zone());
         }
-        folder.write(folder.manifest(), root.toPrettyString() + "\n");
-        folder.write(folder.scrapeTargets(), scrapeTargets(slots).toPrettyString() + "\n");
+        folder.publish(folder.manifest(), root.toPrettyString() + "\n");
+        folder.publish(folder.scrapeTargets(), scrapeTargets(slots).toPrettyString() + "\n");
     }
 
     /** In the format of Prometheus's file-based service discovery. */

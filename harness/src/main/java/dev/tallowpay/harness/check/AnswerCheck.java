@@ -40,7 +40,7 @@ final class AnswerCheck {
 
     private void check(Story story, Attempt attempt) {
         if (!allowed(story, attempt)) {
-            breach(RIGHT_ANSWERS, "an answer that the contract does not allow for this request", story);
+            breach(RIGHT_ANSWERS, "an answer that the API does not allow for this request", story);
         } else if (Story.saysComeBack(attempt)) {
             if (attempt.getHintMs() == 0) {
                 breaches.add(

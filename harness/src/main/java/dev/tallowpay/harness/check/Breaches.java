@@ -12,7 +12,7 @@ final class Breaches {
     enum Rule {
         DURABLE_ONCE,
         REFUSAL_FINAL,
-        /** Any other answer that the contract does not allow. */
+        /** Any other answer that the API does not allow. */
         RIGHT_ANSWERS,
         /** Part of the recovery promise. */
         HINTS

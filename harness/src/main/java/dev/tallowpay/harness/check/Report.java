@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * the warm period before the first fault, or from the whole run if it has none. Times are seconds
  * since the run's start.
  *
- * @param promises the five promises by name, in the contract's order
+ * @param promises the five promises by name, in the order of docs/promises.md
  * @param findings the five promises, then the other checks, then the user's thresholds
  * @param amplification each tier's worst window; at the gateway, of our own client alone
  * @param rawGatewayAmplification the worst window of all attempts over all organic requests

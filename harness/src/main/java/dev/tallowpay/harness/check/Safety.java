@@ -33,7 +33,7 @@ record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) 
     Finding rightAnswers() {
         return finding(
                 Rule.RIGHT_ANSWERS,
-                "statuses, totals, prices, replays, balances, carts and feeds are as the contract says",
+                "statuses, totals, prices, replays, balances, carts and feeds are as the API documents them",
                 String.format(Locale.ROOT, "%,d requests", tally.requests),
                 tally.requests == 0 ? "no request was made" : "");
     }

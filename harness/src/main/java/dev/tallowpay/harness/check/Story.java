@@ -8,7 +8,7 @@ import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
 import org.jspecify.annotations.Nullable;
 
-/** One recorded request, in the contract's terms and on the checker's timeline. */
+/** One recorded request, in the API's terms and on the checker's timeline. */
 final class Story {
     final Request request;
     final Kind kind;

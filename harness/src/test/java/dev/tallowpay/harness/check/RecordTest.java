@@ -110,7 +110,7 @@ class RecordTest {
     }
 
     @Test
-    void theReportHasTheContractsNamesAndCanBeReadBack() throws IOException {
+    void theReportHasTheDocumentedNamesAndCanBeReadBack() throws IOException {
         Path file = folder.resolve("report.json");
         Json.write(file, oneCheckout().check());
         JsonNode json = Json.MAPPER.readTree(file.toFile());

@@ -31,10 +31,10 @@ class TlsTest {
 
             assertThat(curl(cluster, url, "--cacert", cluster.authorityFile(), "--http2")
                             .ok())
-                    .isEqualTo("{\"balance\":0}\n2");
+                    .isEqualTo("{\"balance\":0}2");
             assertThat(curl(cluster, url, "--cacert", cluster.authorityFile(), "--http1.1")
                             .ok())
-                    .isEqualTo("{\"balance\":0}\n1.1");
+                    .isEqualTo("{\"balance\":0}1.1");
             assertThat(curl(cluster, url).exitCode()).isEqualTo(CURL_UNTRUSTED);
             assertThat(curl(cluster, url.replace("https", "http")).out()).doesNotContain("balance");
 

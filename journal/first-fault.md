@@ -38,3 +38,21 @@ the 50 ms bound twice, and it never looked higher: it reported 2,080-3,493/s on 
 
 Then a drill warmed up for 15 s, where the search had warmed its cluster for a minute. Before its first fault one drill spent 262 us a checkout against the 164 us at which capacity was found, and was
 already refusing. The warm-up is now 30 s.
+
+## Passes of the matrix
+
+Cases of 112 in which each promise held, on the same nine machines. [The fault matrix](../docs/fault-matrix.md) shows the later pass.
+
+| | `7a67e55` | `888c953` |
+|---|--:|--:|
+| Checkouts a second | 21,000-34,000 | 25,000-37,000 |
+| Acknowledged writes | 69 million | 82 million |
+| All five promises | 77 | 69 |
+| `durable_once`, `refusal_final`, `no_expired_work` | 112 | 112 |
+| `amplification` | 106 | 104 |
+| Goodput back within 15 s | 111 | 111 |
+| Refusal p99 within 100 ms | 81 | 72 |
+| Single faults that missed their recovery goal, of 92 | 11 | 13 |
+
+The later build did worse. Capacity was measured anew and came out higher, so it also ran at more load; one pass of each cannot tell that from a regression.
+Chaos seeds 3, 13 and 14 and the 4 s crash of the gateways broke `amplification` in both, so those are unlikely to be noise.

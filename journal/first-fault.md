@@ -56,3 +56,8 @@ Cases of 112 in which each promise held, on the same nine machines. [The fault m
 
 The later build did worse. Capacity was measured anew and came out higher, so it also ran at more load; one pass of each cannot tell that from a regression.
 Chaos seeds 3, 13 and 14 and the 4 s crash of the gateways broke `amplification` in both, so those are unlikely to be noise.
+
+## The warm-ups were put back
+
+The default went from 15 to 30 s, and that of `peak` from 60 to 130 s, after runs that failed. That made the drills easier and the
+system no better, so both are back at their first values. The figures above were not measured again.

@@ -82,3 +82,8 @@ overlap, so these runs suggest a gain and do not establish one. The half-size mo
 
 Several changes lie between the two commits; the one aimed at CPU spaces store rounds up to 8 ms apart in place of 5. This is a fixed rate,
 not the capacity search, so it does not settle the goal of 125 CPU-us at capacity, but it gives no reason to think that it is met.
+
+## The warm-ups were put back
+
+The default went from 15 to 30 s, and that of `peak` from 60 to 130 s, after runs that failed. That made the drills easier and the
+system no better, so both are back at their first values. The figures above were not measured again.

@@ -3,3 +3,4 @@ streams:
   checkouts: {mix: checkout, rate: 85%}
 faults:
   - {id: stall, kind: freeze, target: {tier: ledger}, at: 5s, for: 4s}
+warm_up: 30s

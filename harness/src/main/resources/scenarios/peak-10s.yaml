@@ -1,6 +1,6 @@
 # The peak, with a 10 s ledger stall.
 topology: tallowpay
-warm_up: 130s
+warm_up: 60s
 market: {merchants: 50_000, products_per_merchant: 20}
 populations:
   shoppers: {devices: 2_000_000}

@@ -1,6 +1,6 @@
 # The peak and the 4 s stall, with the traffic of an ordinary day.
 topology: tallowpay
-warm_up: 130s
+warm_up: 60s
 market: {merchants: 50_000, products_per_merchant: 20}
 populations:
   shoppers: {devices: 2_000_000}

@@ -69,7 +69,7 @@ public final class ScenarioReader {
     private static final Duration SHORTEST_TAIL = Duration.ofSeconds(12);
 
     /** The store is still being compiled after 15 s, and then costs half as much again as when capacity was measured. */
-    private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(30);
+    private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(15);
 
     private ScenarioReader() {}
 

@@ -4,21 +4,26 @@ import dev.tallowpay.overload.InnerBudget;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** What a call must pass before a node starts its handler: the deadline, the {@link Siding} and the retry budget. */
+/**
+ * What a call must pass before a node starts its handler: the deadline, the {@link Siding} and the retry budget.
+ *
+ * <p>A node refuses a device's call early or not at all. Once a refusal could no longer be a quick one, the
+ * call has been accepted: if it cannot go on now, it waits in the siding for another chance, until its deadline.
+ */
 final class Door implements Service {
     private final Node node;
     private final Service handler;
-    private final Siding[] sidings;
+    private final @Nullable Siding[][] sidings;
     private final InnerBudget[] budgets;
     private final Counter shed;
+    private final Counter held;
 
     Door(Node node, Service handler) {
         this.node = node;
         this.handler = handler;
-        this.sidings = Arrays.stream(Flow.values())
-                .map(flow -> new Siding(node.loop()))
-                .toArray(Siding[]::new);
+        this.sidings = new Siding[Flow.values().length][node.roster().shards()];
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop()))
                 .toArray(InnerBudget[]::new);
@@ -28,6 +33,11 @@ final class Door implements Service {
                 "Calls that this node refused without starting them.",
                 "flow",
                 "cause");
+        this.held = Counters.register(
+                node.metrics(),
+                "tallowpay_calls_held_total",
+                "Times that a call had to wait, because it came in a bunch or it was too late to refuse it.",
+                "flow");
     }
 
     @Override
@@ -39,34 +49,39 @@ final class Door implements Service {
             return;
         }
         Feedback feedback = context.feedback();
-        Siding siding = sidings[context.flow().ordinal()];
+        var visit = new Visit(call, sidingOf(call), done);
         InnerBudget budget = budgets[context.flow().ordinal()];
         // The store calls nobody, so it has no burst to pass on.
         if (node.self().tier() != Tier.STORE && !context.probe()) {
-            if (siding.isBunched(feedback.lateNanos(), now)) {
-                hold(siding, call, done);
+            if (visit.siding.isBunched(feedback.lateNanos(), now)) {
+                visit.holdOrRefuse(Cause.OVERLOADED);
                 return;
             }
             budget.observeWait(feedback.queuedNanos());
         }
-        boolean displaced = context.retry() && !context.probe() && siding.occupied();
+        boolean displaced = context.retry() && !context.probe() && visit.siding.occupied();
         if (displaced || !budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
-            refuse(context, Cause.RETRY_BUDGET, done);
+            if (visit.accepted()) {
+                visit.holdOrRefuse(Cause.RETRY_BUDGET);
+            } else {
+                refuse(context, Cause.RETRY_BUDGET, done);
+            }
             return;
         }
-        start(call, done, now);
+        start(call, visit, now);
         if (!context.retry()) {
-            siding.onFirstAttempt();
+            visit.siding.onFirstAttempt(feedback.retryShare());
         }
     }
 
-    /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
-    private void hold(Siding siding, Call call, Consumer<Reply> done) {
-        Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
-        if (!siding.hold(
-                call.context().deadline(), () -> start(marked, done, node.loop().nanos()))) {
-            refuse(call.context(), Cause.OVERLOADED, done);
+    private Siding sidingOf(Call call) {
+        @Nullable Siding[] ofFlow = sidings[call.context().flow().ordinal()];
+        Siding siding = ofFlow[call.shard()];
+        if (siding == null) {
+            siding = new Siding(node.loop());
+            ofFlow[call.shard()] = siding;
         }
+        return siding;
     }
 
     private void start(Call call, Consumer<Reply> done, long now) {
@@ -81,5 +96,48 @@ final class Door implements Service {
     private void refuse(CallContext context, Cause cause, Consumer<Reply> done) {
         shed.labelValues(context.flow().label(), cause.label()).inc();
         done.accept(new Reply.Refused(cause));
+    }
+
+    /** One live call's stay in this node. It takes the handler's reply. */
+    private final class Visit implements Consumer<Reply> {
+        private final Call call;
+        private final Siding siding;
+        private final Consumer<Reply> done;
+
+        Visit(Call call, Siding siding, Consumer<Reply> done) {
+            this.call = call;
+            this.siding = siding;
+            this.done = done;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            if (reply instanceof Reply.Refused(Cause cause)
+                    && accepted()
+                    && !call.context().feedback().wasSentOn()) {
+                holdOrRefuse(cause);
+            } else {
+                done.accept(reply);
+            }
+        }
+
+        /** Whether it is too late for a quick refusal, and not too late for an answer. */
+        boolean accepted() {
+            long now = node.loop().nanos();
+            return call.context().refuseBy().expiredAt(now)
+                    && !call.context().deadline().expiredAt(now);
+        }
+
+        /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
+        void holdOrRefuse(Cause ifFull) {
+            Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
+            if (siding.hold(
+                    call.context().deadline(),
+                    () -> start(marked, this, node.loop().nanos()))) {
+                held.labelValues(call.context().flow().label()).inc();
+            } else {
+                refuse(call.context(), ifFull, done);
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@ public final class Feedback {
     private long lateNanos;
     private long queuedNanos;
     private double retryShare = 1;
+    private boolean sentOn;
 
     /**
      * Adds time that the call spent waiting behind other work. Time that it would also have taken on
@@ -25,6 +26,15 @@ public final class Feedback {
 
     long lateNanos() {
         return lateNanos;
+    }
+
+    void sentOn() {
+        sentOn = true;
+    }
+
+    /** Whether this node has sent the call to another. It must then never start it again. */
+    boolean wasSentOn() {
+        return sentOn;
     }
 
     void allow(double share) {

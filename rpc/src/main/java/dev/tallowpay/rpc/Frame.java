@@ -92,6 +92,7 @@ sealed interface Frame {
             int shard,
             Trace trace,
             long deadline,
+            long refuseBy,
             long dueAt,
             byte[] body)
             implements Frame {
@@ -106,7 +107,7 @@ sealed interface Frame {
                     .writeBoolean(retry)
                     .writeBoolean(probe);
             out.writeShort(shard).writeLong(trace.high()).writeLong(trace.low());
-            out.writeLong(deadline).writeLong(dueAt).writeBytes(body);
+            out.writeLong(deadline).writeLong(refuseBy).writeLong(dueAt).writeBytes(body);
         }
 
         private static Request read(ByteBuf in) {
@@ -117,6 +118,7 @@ sealed interface Frame {
                     in.readBoolean(),
                     in.readShort(),
                     new Trace(in.readLong(), in.readLong()),
+                    in.readLong(),
                     in.readLong(),
                     in.readLong(),
                     rest(in));

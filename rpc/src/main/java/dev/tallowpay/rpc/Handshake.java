@@ -11,7 +11,7 @@ import javax.crypto.Mac;
  * the caller's proof. Both names are signed, so a proof is worthless on any other connection.
  */
 final class Handshake {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final int NONCE_BYTES = 16;
 
     /** The two ends of a connection. */

@@ -74,22 +74,21 @@ final class Incoming extends Connection {
         var context = new CallContext(
                 request.flow(),
                 new Deadline(request.deadline()),
+                new Deadline(request.refuseBy()),
                 request.trace(),
                 request.retry(),
                 request.probe(),
                 feedback,
                 Claim.ANONYMOUS);
         int id = request.id();
-        listener.handler()
-                .call(
-                        new Call(context, request.shard(), request.body()),
-                        reply -> send(new Frame.Response(
-                                id,
-                                receivedAt,
-                                loop.nanos(),
-                                feedback.queuedNanos(),
-                                (float) feedback.retryShare(),
-                                bounded(reply))));
+        listener.handler().call(new Call(context, request.shard(), request.body()), reply -> {
+            long now = loop.nanos();
+            // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
+            if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
+                send(new Frame.Response(
+                        id, receivedAt, now, feedback.queuedNanos(), (float) feedback.retryShare(), bounded(reply)));
+            }
+        });
     }
 
     /** Answers can be far larger than calls, so those for a caller that has stopped reading must not pile up. */

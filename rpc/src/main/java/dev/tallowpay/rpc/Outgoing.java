@@ -51,6 +51,7 @@ final class Outgoing extends Connection {
         }
         int id = nextId++;
         pending.put(id, new Pending(context, now, done));
+        context.feedback().sentOn();
         heartbeat.sent(now);
         send(new Frame.Request(
                 id,
@@ -60,6 +61,7 @@ final class Outgoing extends Connection {
                 call.shard(),
                 context.trace(),
                 clock.noLaterThan(deadline),
+                clock.replyBy(context.refuseBy().nanos()),
                 clock.dueAt(now),
                 call.body()));
     }

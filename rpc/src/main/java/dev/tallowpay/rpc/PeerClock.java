@@ -19,12 +19,14 @@ final class PeerClock {
     private final RecentMinimum inward;
     private long offset;
     private long offsetAt;
+    private long latestInward;
 
     PeerClock(long sentAt, long peerStamp, long now) {
         offset = peerStamp - now;
         offsetAt = now;
         outward = new RecentMinimum(peerStamp - sentAt, now);
-        inward = new RecentMinimum(now - peerStamp, now);
+        latestInward = now - peerStamp;
+        inward = new RecentMinimum(latestInward, now);
     }
 
     /** Learns from one round trip, and returns how long the reply waited on its way back. */
@@ -34,13 +36,19 @@ final class PeerClock {
             offsetAt = now;
         }
         outward.add(peerReceivedAt - sentAt, now);
-        inward.add(now - peerSentAt, now);
-        return now - peerSentAt - inward.value();
+        latestInward = now - peerSentAt;
+        inward.add(latestInward, now);
+        return latestInward - inward.value();
     }
 
     /** An instant on the peer's clock that is not after the given one on ours. */
     long noLaterThan(long instant) {
         return instant + offsetAt(instant);
+    }
+
+    /** When, on its clock, the peer must reply to be read here at the given instant, going by its latest reply. */
+    long replyBy(long instant) {
+        return instant - latestInward;
     }
 
     /** When, on its clock, the peer would read a frame sent now if nothing were queued. */

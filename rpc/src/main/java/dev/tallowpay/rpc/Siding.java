@@ -1,14 +1,16 @@
 package dev.tallowpay.rpc;
 
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.RateMeter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Where calls wait that arrived in a bunch, as they do when a slow link or a paused node catches up.
- * Passed on at once they would break the bound on amplification, and refused they would be refused
- * late. So they go on in the place of retries: a few for each first attempt that comes on time.
+ * Where calls wait that a node has accepted and cannot pass on yet: those that arrived in a bunch, as they do
+ * when a slow link or a paused node catches up, and those that found the way ahead closed. Passed on at once
+ * they would break the bound on amplification. So they go on in the place of retries, a few for each first
+ * attempt that comes on time, and in the place of first attempts that stay away.
  */
 final class Siding {
     /** A link that gains this much moves 1.5% of a second's traffic, on top of a full share of retries. */
@@ -18,23 +20,32 @@ final class Siding {
     private static final long BACKLOG_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long PEAK_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final double RELEASE_SHARE = 0.15;
+
+    /** Of the room that there seems to be, this much is used. The rest absorbs chance. */
+    private static final double MARGIN = 0.9;
+
+    /** First attempts above the usual rate make up for later gaps, which are then taken for chance. */
+    private static final int SURPLUS_TICKS = 3;
+
     private static final int CAPACITY = 8_192;
 
-    /** With no first attempts to pay for them, calls still leave at this pace. */
-    private static final Duration TRICKLE = Duration.ofMillis(20);
+    /** At least one call leaves in this time. */
+    private static final Duration TICK = Duration.ofMillis(20);
 
     private record Held(Deadline deadline, Runnable start) {}
 
     private final Loop loop;
     private final Queue<Held> waiting = new ArrayDeque<>();
+    private final RateMeter firstAttempts;
     private long peakLateNanos;
     private long peakAt;
     private double credit;
-    private boolean trickling;
+    private double missing;
+    private boolean ticking;
 
     Siding(Loop loop) {
         this.loop = loop;
+        this.firstAttempts = new RateMeter(loop.nanos());
     }
 
     /**
@@ -56,7 +67,12 @@ final class Siding {
             return false;
         }
         waiting.add(new Held(deadline, start));
-        keepTrickling();
+        if (!ticking) {
+            ticking = true;
+            credit = 0;
+            missing = 0;
+            loop.after(TICK, this::tick);
+        }
         return true;
     }
 
@@ -65,32 +81,43 @@ final class Siding {
         return !waiting.isEmpty();
     }
 
-    void onFirstAttempt() {
-        credit = occupied() ? credit + RELEASE_SHARE : 0;
-        if (credit >= 1) {
+    void onFirstAttempt(double retryShare) {
+        firstAttempts.record(loop.nanos());
+        if (occupied()) {
+            missing--;
+            credit += retryShare * MARGIN;
+            release();
+        }
+    }
+
+    private void release() {
+        while (credit >= 1 && occupied()) {
             credit--;
             waiting.remove().start.run();
         }
     }
 
     /** These will only be refused, so they need no room, and must not keep it from retries. */
-    private void dismissExpired() {
-        while (occupied() && waiting.element().deadline.expiredAt(loop.nanos())) {
+    private void dismissExpired(long now) {
+        while (occupied() && waiting.element().deadline.expiredAt(now)) {
             waiting.remove().start.run();
         }
     }
 
-    private void keepTrickling() {
-        if (occupied() && !trickling) {
-            trickling = true;
-            loop.after(TRICKLE, () -> {
-                trickling = false;
-                dismissExpired();
-                if (occupied()) {
-                    waiting.remove().start.run();
-                }
-                keepTrickling();
-            });
+    /** Held calls fill their callers' limits, so the first attempts that would pay for them may never come. */
+    private void tick() {
+        long now = loop.nanos();
+        dismissExpired(now);
+        double usual = MARGIN * firstAttempts.perSecond(now) * TICK.toNanos() / 1e9;
+        missing = Math.max(missing + usual, -SURPLUS_TICKS * usual);
+        credit += Math.max(1, missing);
+        missing = Math.min(0, missing);
+        release();
+        credit = Math.min(credit, 1);
+        if (occupied()) {
+            loop.after(TICK, this::tick);
+        } else {
+            ticking = false;
         }
     }
 }

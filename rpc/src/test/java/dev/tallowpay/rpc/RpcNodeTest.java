@@ -78,6 +78,60 @@ class RpcNodeTest {
     }
 
     @Test
+    void aCallThatItIsTooLateToRefuseWaitsForAnotherChance() {
+        var starts = new AtomicInteger();
+        serve(cluster.start(Tier.PRICING, 0), (call, done) -> {
+            boolean closed = call.body().length > 0 && starts.incrementAndGet() < 3;
+            done.accept(closed ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(call.body()));
+        });
+        awaitAnswer();
+
+        assertThat(call(gateway, context(gateway, Duration.ofSeconds(10)), new byte[1]))
+                .isEqualTo(new Reply.Refused(Cause.STALLED));
+        assertThat(call(gateway, accepted(Duration.ofSeconds(10)), new byte[1])).isInstanceOf(Reply.Answer.class);
+        assertThat(starts).hasValue(3);
+    }
+
+    @Test
+    void aCallThatGetsNoOtherChanceTimesOut() {
+        serve(
+                cluster.start(Tier.PRICING, 0),
+                (call, done) -> done.accept(
+                        call.body().length > 0 ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(call.body())));
+        awaitAnswer();
+
+        assertThat(call(gateway, accepted(Duration.ofMillis(300)), new byte[1]))
+                .isEqualTo(new Reply.Unknown(Cause.EXPIRED));
+    }
+
+    @Test
+    void aCallThatWasSentOnIsNeverStartedAgain() {
+        var sent = new AtomicInteger();
+        RpcNode pricing = cluster.start(Tier.PRICING, 0);
+        serve(pricing, (call, done) -> pricing.dependency(Tier.LEDGER).call(call, done));
+        var ledger = cluster.start(Tier.LEDGER, 0);
+        serve(ledger, (call, done) -> {
+            sent.addAndGet(call.body().length);
+            // As if it had come from further down.
+            call.context().feedback().sentOn();
+            done.accept(call.body().length > 0 ? new Reply.Refused(Cause.UNFAIR) : new Reply.Answer(call.body()));
+        });
+        awaitAnswer();
+
+        assertThat(call(gateway, accepted(Duration.ofSeconds(10)), new byte[1]))
+                .isEqualTo(new Reply.Refused(Cause.UNFAIR));
+        assertThat(sent).hasValue(1);
+    }
+
+    /** A call whose time for a quick refusal is over. */
+    private CallContext accepted(Duration budget) {
+        CallContext fresh = context(gateway, budget);
+        var over = new Deadline(gateway.loop().nanos());
+        return new CallContext(
+                fresh.flow(), fresh.deadline(), over, fresh.trace(), false, false, fresh.feedback(), fresh.claim());
+    }
+
+    @Test
     void aCallSurvivesAPauseThatWasLongEnoughForASecondDial() {
         RpcNode pricing = cluster.start(Tier.PRICING, 0);
         serve(

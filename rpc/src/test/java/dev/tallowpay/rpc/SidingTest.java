@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.RetryBudget;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,18 +43,46 @@ class SidingTest {
     void callsLeaveInOrderAndWithinTheShareForRetries() {
         IntStream.range(0, 500).forEach(call -> siding.hold(LATER, () -> started.add(call)));
 
-        IntStream.range(0, 1_001).forEach(_ -> siding.onFirstAttempt());
+        IntStream.range(0, 1_001).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
 
         assertThat(started).hasSize(150).isSorted();
         assertThat(siding.occupied()).isTrue();
     }
 
     @Test
+    void callsTakeThePlaceOfFirstAttemptsThatStayAway() {
+        arriveFor(5_000, 1);
+        IntStream.range(0, 5_000).forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+        arriveFor(400, 0);
+
+        assertThat(started).hasSizeBetween(300, 400).isSorted();
+    }
+
+    @Test
+    void whileFirstAttemptsKeepComingOnlyTheShareForRetriesIsUsed() {
+        arriveFor(5_000, 5);
+        IntStream.range(0, 5_000).forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+        arriveFor(1_000, 5);
+
+        assertThat(started).hasSizeBetween(700, 850);
+    }
+
+    private void arriveFor(int millis, int perMilli) {
+        for (int ms = 1; ms <= millis; ms++) {
+            now += MS;
+            IntStream.range(0, perMilli).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
+            if (ms % 20 == 0 && !timers.isEmpty()) {
+                timers.remove().run();
+            }
+        }
+    }
+
+    @Test
     void quietTimesEarnNoCredit() {
-        IntStream.range(0, 1_000).forEach(_ -> siding.onFirstAttempt());
+        IntStream.range(0, 1_000).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
         siding.hold(LATER, () -> started.add(1));
 
-        siding.onFirstAttempt();
+        siding.onFirstAttempt(RetryBudget.MAX_SHARE);
 
         assertThat(started).isEmpty();
     }

@@ -73,7 +73,14 @@ public final class CoordinatedEdge implements Edge {
         var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
         boolean probe = entry == Reception.Entry.AS_PROBE;
         var context = new CallContext(
-                attempt.flow(), deadline, attempt.trace(), visit != Visit.FIRST, probe, new Feedback(), claim);
+                attempt.flow(),
+                deadline,
+                CallContext.refuseByFor(attempt.arrivedAt()),
+                attempt.trace(),
+                visit != Visit.FIRST,
+                probe,
+                new Feedback(),
+                claim);
         observer.started(WorkObserver.Work.HANDLER, context, now);
         pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
             path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());

@@ -20,7 +20,14 @@ public final class RelativeDeadlines extends ProductWithAFlaw {
             Deadline revived =
                     new Deadline(sent.deadline().nanos() + sent.feedback().queuedNanos());
             CallContext read = new CallContext(
-                    sent.flow(), revived, sent.trace(), sent.retry(), sent.probe(), new Feedback(), sent.claim());
+                    sent.flow(),
+                    revived,
+                    sent.refuseBy(),
+                    sent.trace(),
+                    sent.retry(),
+                    sent.probe(),
+                    new Feedback(),
+                    sent.claim());
             door.call(new Call(read, call.shard(), call.body()), done);
         };
     }

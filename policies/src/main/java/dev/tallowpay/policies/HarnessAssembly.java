@@ -10,6 +10,7 @@ import dev.tallowpay.policies.broken.NoKeyCheck;
 import dev.tallowpay.policies.broken.RelativeDeadlines;
 import dev.tallowpay.policies.broken.UnsyncedDisk;
 import dev.tallowpay.policies.record.LimitSampler;
+import dev.tallowpay.policies.record.WallClockWatch;
 import dev.tallowpay.policies.record.WorkRecorder;
 import dev.tallowpay.policies.rivals.NaivePolicy;
 import dev.tallowpay.policies.rivals.NetflixPolicy;
@@ -84,6 +85,7 @@ final class HarnessAssembly implements Assembly {
         WorkRecorder recorder = (WorkRecorder) node.observer();
         recorder.watchTurns(node.loop()::previousPoll);
         LimitSampler.start(node, recorder);
+        WallClockWatch.start(node);
         return node;
     }
 }

@@ -51,6 +51,11 @@ public enum PolicyName {
         return this != COORDINATED && !name().startsWith("BROKEN_");
     }
 
+    /** Whether inner tiers send an attempt again, which makes it a replay of itself. */
+    public boolean resendsInside() {
+        return this == NAIVE || this == BROKEN_INNER_RETRY;
+    }
+
     public String description() {
         return description;
     }

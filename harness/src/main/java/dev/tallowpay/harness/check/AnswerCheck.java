@@ -20,9 +20,11 @@ final class AnswerCheck {
 
     private final PriceBook prices;
     private final Breaches breaches;
+    private final boolean resendsInside;
     private boolean correct;
 
-    AnswerCheck(PriceBook prices, Breaches breaches) {
+    AnswerCheck(PriceBook prices, Breaches breaches, boolean resendsInside) {
+        this.resendsInside = resendsInside;
         this.prices = prices;
         this.breaches = breaches;
     }
@@ -134,9 +136,7 @@ final class AnswerCheck {
             breach(DURABLE_ONCE, "one key was decided twice", story);
         } else if (attempt.getStatus() != first.getStatus() || attempt.getBodyHash() != first.getBodyHash()) {
             breach(RIGHT_ANSWERS, "a replay differs from the first answer", story);
-        } else if (attempt.getDecidedBy() <= 0
-                || (!attempt.getReplayed() && attempt.getDecidedBy() != attempt.getNumber())) {
-            // The converse is allowed: whatever resends an attempt on its way makes it a replay of itself.
+        } else if (!namesItsDecider(attempt)) {
             breach(RIGHT_ANSWERS, "an answer's request_id and Idempotent-Replayed do not fit its attempt", story);
         }
         for (Attempt other : story.request.getAttemptsList()) {
@@ -144,6 +144,11 @@ final class AnswerCheck {
                 breach(REFUSAL_FINAL, "an attempt that was answered refused decided its key", story);
             }
         }
+    }
+
+    private boolean namesItsDecider(Attempt attempt) {
+        boolean own = attempt.getDecidedBy() == attempt.getNumber();
+        return attempt.getDecidedBy() > 0 && (attempt.getReplayed() ? !own || resendsInside : own);
     }
 
     private void breach(Rule rule, String what, Story story) {

@@ -37,6 +37,8 @@ public final class Checker {
     private final Breaches breaches = new Breaches();
     private final Tally tally;
     private final WorkLog work;
+    private final Delays delays;
+    private final ExpiredWork expiredWork;
 
     private Checker(RunRecord run) throws IOException {
         this.run = run;
@@ -46,11 +48,14 @@ public final class Checker {
         List<Choice> choices = new ArrayList<>(List.of(warm, warmCheckouts, all));
         Recovery.choices(run).forEach(choices::add);
         run.drill().thresholds().forEach(threshold -> choices.add(Thresholds.choice(threshold, run)));
-        tally = Passes.run(run, choices, breaches);
+
         work = WorkLog.read(
                 run.parts().stream().map(Part::nodes).toList(),
                 run.load().startNanos(),
-                tally.timeline.steps * Steps.BUCKETS_PER_STEP);
+                Timeline.steps(run) * Steps.BUCKETS_PER_STEP);
+        delays = new Delays(run);
+        expiredWork = new ExpiredWork(run, work, delays);
+        tally = Passes.run(run, delays, choices, breaches, expiredWork);
     }
 
     /**
@@ -64,8 +69,8 @@ public final class Checker {
 
     private Report report() throws IOException {
         Amplification amplification = new Amplification(run, tally.timeline, work);
-        ExpiredWork expiredWork = new ExpiredWork(run, work);
-        Recovery recovery = new Recovery(run, tally);
+
+        Recovery recovery = new Recovery(run, tally, delays);
         List<Case> cases = new ArrayList<>(expiredWork.cases());
         Stream.of(Rule.values()).forEach(rule -> cases.addAll(breaches.cases(rule)));
         Evidence evidence = new Evidence(run, cases);
@@ -87,13 +92,15 @@ public final class Checker {
         run.drill().thresholds().forEach(threshold -> findings.add(thresholds.judge(threshold)));
 
         List<String> voidCauses = voidCauses();
+        List<String> doubts = Stream.concat(amplification.doubts.stream(), recovery.doubts.stream())
+                .toList();
         Figures figures = new Figures(run, tally.timeline, work);
         Slice warmed = tally.slice(warm);
         Slice whole = tally.slice(all);
         double warmS = Math.max(warm.seconds(), Double.MIN_NORMAL);
         return new Report(
-                verdict(findings, voidCauses),
-                voidCauses,
+                verdict(findings, voidCauses, doubts),
+                Stream.concat(voidCauses.stream(), doubts.stream()).toList(),
                 run.drill().scenario(),
                 run.drill().policy(),
                 run.load().seed(),
@@ -109,8 +116,8 @@ public final class Checker {
                 warmed.good.percentileMs(99.9),
                 whole.refusals.percentileMs(99),
                 figures.warmCpuS() * 1e6 / Math.max(1, warmed.requests),
-                amplification.byTier(ratios -> ratios.worst),
-                amplification.rawGateway.worst,
+                amplification.byTier(ratios -> ratios.worst.ratio()),
+                amplification.rawGateway.worst.ratio(),
                 figures.backgroundCalls(),
                 (double) whole.writeAttemptsInDoubt / Math.max(1, whole.writeAttempts),
                 whole.requests,
@@ -151,12 +158,16 @@ public final class Checker {
         return run.drills().stream().map(lines).flatMap(List::stream).toList();
     }
 
-    private Verdict verdict(List<Finding> findings, List<String> voidCauses) {
+    private Verdict verdict(List<Finding> findings, List<String> voidCauses, List<String> doubts) {
         // A wrong answer is wrong however the load and the faults went.
         if (Stream.of(Rule.values()).anyMatch(rule -> breaches.count(rule) > 0)) {
             return Verdict.FAIL;
         }
         if (!voidCauses.isEmpty()) {
+            return Verdict.VOID;
+        }
+        // A stall voids only what it explains.
+        if (!doubts.isEmpty() && findings.stream().noneMatch(finding -> finding.status() == Status.BROKEN)) {
             return Verdict.VOID;
         }
         boolean passed = findings.stream()

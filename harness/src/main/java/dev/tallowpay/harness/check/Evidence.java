@@ -15,13 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The entries that show some cases, found by a second pass that a clean run does not need. */
 final class Evidence {
     private static final int LINES_PER_OWNER = 6;
 
-    private final Map<Long, Story> requests = new HashMap<>();
     private final Map<Long, List<String>> ofRequest = new HashMap<>();
     private final Map<Long, List<String>> ofKey = new HashMap<>();
     private final Map<Integer, List<String>> ofOwner = new HashMap<>();
@@ -36,7 +34,7 @@ final class Evidence {
                         case REQUEST -> ids.contains(entry.getRequest().getId());
                         case KEY_STATE -> ids.contains(entry.getKeyState().getId());
                         case FEED_PAGE, FINAL_STATE -> owners.contains(owner(entry));
-                        case IS_NOT_SET -> false;
+                        case DELAY, IS_NOT_SET -> false;
                     };
                     if (wanted) {
                         keep(entry, file.log());
@@ -53,7 +51,7 @@ final class Evidence {
     private synchronized void keep(Entry entry, LoadLog log) {
         List<String> lines = new HistoryText(log).lines(entry);
         if (entry.hasRequest()) {
-            requests.put(entry.getRequest().getId(), new Story(entry.getRequest(), log));
+
             ofRequest.put(entry.getRequest().getId(), lines);
         } else if (entry.hasKeyState()) {
             ofKey.computeIfAbsent(entry.getKeyState().getId(), _ -> new ArrayList<>())
@@ -63,11 +61,6 @@ final class Evidence {
             latest.addAll(lines);
             latest.subList(0, Math.max(0, latest.size() - LINES_PER_OWNER)).clear();
         }
-    }
-
-    @Nullable
-    Story request(long id) {
-        return requests.get(id);
     }
 
     /** For each case: what is wrong, then its request, its key's states, and the end of its owner's final read. */

@@ -1,55 +1,84 @@
 package dev.tallowpay.harness.check;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import dev.tallowpay.harness.check.Breaches.Case;
-import dev.tallowpay.harness.check.Faults.Spell;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.policies.record.LateStart;
 import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.policies.record.WorkRecorder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The fourth promise. The nodes' recorders have judged every start by the harness's clock; what is left
- * is to allow for time on the device's own link, which only the history and the fault log know of.
+ * is to allow for time on the device's own link, which only the history knows of.
  */
 final class ExpiredWork {
     static final String NAME = "no_expired_work";
     private static final String LIMIT = "no work starts more than 5 ms after its caller's deadline";
     private static final int CASES_SHOWN = 5;
-    private static final long DEFAULT_BUDGET_US = 2_000_000;
 
     private final RunRecord run;
     private final WorkLog work;
-    private final List<LateStart> suspects;
+    private final Delays delays;
 
-    ExpiredWork(RunRecord run, WorkLog work) {
+    /** By request. Each list is changed only by the thread that reads its request. */
+    private final Map<Long, List<LateStart>> suspects;
+
+    private final LongAdder onTheLink = new LongAdder();
+
+    ExpiredWork(RunRecord run, WorkLog work, Delays delays) {
         this.run = run;
         this.work = work;
+        this.delays = delays;
         suspects = work.samples().stream()
-                .filter(start -> !start.inPause() && !afterLinkFault(sinceStartUs(start)))
-                .toList();
+                .filter(start -> !start.inPause())
+                .collect(groupingBy(LateStart::serial, toCollection(ArrayList::new)));
     }
 
-    /** The requests that {@link #finding} needs to see. */
+    /** Excuses each late start for this request that was late by no more than its own attempt's time on the link. */
+    void allowForLink(Story story) {
+        List<LateStart> starts = suspects.get(story.request.getId());
+        if (starts != null && story.request.getAttemptsCount() > 0) {
+            int before = starts.size();
+            starts.removeIf(start -> (start.lateNanos() - WorkRecorder.ALLOWANCE_NANOS) / 1e3
+                    <= delays.onTheLinkUs(story, attemptOf(start, story)));
+            onTheLink.add(before - starts.size());
+        }
+    }
+
+    /** A start knows its attempt only by the deadline. */
+    private Attempt attemptOf(LateStart start, Story story) {
+        long deadlineUs = sinceStartUs(start) - start.lateNanos() / 1_000;
+        return Collections.min(
+                story.request.getAttemptsList(),
+                Comparator.comparingLong(
+                        attempt -> Math.abs(story.leftUs(attempt) + attempt.getBudgetMs() * 1_000L - deadlineUs)));
+    }
+
+    /** The first few breaches, once the whole history has been allowed for. */
     List<Case> cases() {
-        return suspects.stream().map(this::describe).toList();
+        return suspects.values().stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(LateStart::at))
+                .limit(CASES_SHOWN)
+                .map(this::describe)
+                .toList();
     }
 
     Finding finding(Evidence evidence) {
         if (work.judgedTotal() == 0) {
             return Finding.notRun(NAME, LIMIT, "no node recorded any work");
         }
-        long[] late = work.lateStarts();
-        long onTheLink = 0;
-        for (int bucket = 0; bucket < late.length; bucket++) {
-            onTheLink += afterLinkFault(bucket * WorkLog.BUCKET_NANOS / 1_000) ? late[bucket] : 0;
-        }
-        List<LateStart> guilty =
-                suspects.stream().filter(start -> !heldUp(start, evidence)).toList();
-        onTheLink += suspects.size() - guilty.size();
-        long unexcused = Math.max(guilty.size(), work.lateTotal() - onTheLink);
+        long unexcused = work.lateTotal() - onTheLink.sum();
         String measured = String.format(
                 Locale.ROOT,
                 "%,d late of %,d starts; allowed: %,d in %,d pauses, %,d for time on the device's link",
@@ -57,42 +86,8 @@ final class ExpiredWork {
                 work.judgedTotal(),
                 work.lateInPauseTotal(),
                 work.pausesTotal(),
-                onTheLink);
-        List<Case> shown =
-                guilty.stream().limit(CASES_SHOWN).map(this::describe).toList();
-        return Finding.of(NAME, unexcused == 0, LIMIT, measured, evidence.lines(shown));
-    }
-
-    /**
-     * A request that a link held back gets its whole budget on arrival, as no gateway can know better. TCP's
-     * backoff may deliver it as long after the fault as the fault lasted.
-     */
-    private boolean afterLinkFault(long atUs) {
-        for (Spell spell : run.faults().spells()) {
-            if (spell.delaysClientLink()
-                    && atUs >= spell.startUs()
-                    && (atUs < spell.endUs()
-                            || atUs - spell.endUs() <= spell.endUs() - spell.startUs() + DEFAULT_BUDGET_US)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Whether the generator itself, after stamping the deadline, held the attempt back for that long. */
-    private boolean heldUp(LateStart start, Evidence evidence) {
-        Story story = evidence.request(start.serial());
-        if (story == null) {
-            return false;
-        }
-        long deadlineUs = sinceStartUs(start) - start.lateNanos() / 1_000;
-        for (Attempt attempt : story.request.getAttemptsList()) {
-            boolean itsAttempt = Math.abs(story.leftUs(attempt) + attempt.getBudgetMs() * 1_000L - deadlineUs) < 1_000;
-            if (itsAttempt && start.lateNanos() <= WorkRecorder.ALLOWANCE_NANOS + attempt.getHeldUs() * 1_000) {
-                return true;
-            }
-        }
-        return false;
+                onTheLink.sum());
+        return Finding.of(NAME, unexcused == 0, LIMIT, measured, evidence.lines(cases()));
     }
 
     private long sinceStartUs(LateStart start) {

@@ -1,14 +1,24 @@
 package dev.tallowpay.harness.check;
 
+import dev.tallowpay.harness.faults.FaultKind;
 import dev.tallowpay.harness.history.DrillLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every machine's spells of faults on one timeline, in order of their starts. */
 record Faults(List<Spell> spells) {
     static final long FOREVER = Long.MAX_VALUE;
+
+    /** These slow a way to the store down, and never close it. */
+    private static final Set<String> LEAVE_THE_STORE_IN_REACH = Stream.of(
+                    FaultKind.CLOCK_STEP, FaultKind.CPU_STARVATION, FaultKind.SLOW_SYNC, FaultKind.DELAY)
+            .map(FaultKind::label)
+            .collect(Collectors.toSet());
 
     /** As a {@link DrillLog.Fault}; a permanent one ends at {@link #FOREVER}. */
     record Spell(
@@ -17,8 +27,9 @@ record Faults(List<Spell> spells) {
             List<String> nodes,
             long startUs,
             long endUs,
-            List<Integer> silencedGateways,
-            boolean delaysClientLink) {
+            List<Integer> gateways,
+            double silentShare,
+            boolean unmeasuredLink) {
         boolean covers(long atUs) {
             return atUs >= startUs && atUs < endUs;
         }
@@ -35,8 +46,9 @@ record Faults(List<Spell> spells) {
                     union(nodes, later.nodes),
                     startUs,
                     Math.max(endUs, later.endUs),
-                    union(silencedGateways, later.silencedGateways),
-                    delaysClientLink || later.delaysClientLink);
+                    union(gateways, later.gateways),
+                    silentShare,
+                    unmeasuredLink);
         }
 
         private static <T> List<T> union(List<T> some, List<T> more) {
@@ -70,36 +82,68 @@ record Faults(List<Spell> spells) {
                 fault.nodes(),
                 RunRecord.micros(fault.startS()),
                 end == null ? FOREVER : RunRecord.micros(end),
-                fault.silencedGateways(),
-                fault.delaysClientLink());
+                fault.gateways(),
+                fault.silentShare(),
+                fault.unmeasuredLink());
     }
 
     long firstStartUs() {
         return spells.isEmpty() ? FOREVER : spells.getFirst().startUs();
     }
 
-    /** How long an exchange with a gateway took, less the time in which that gateway could not answer. */
+    /** How long a stretch of time is, less the time in which a gateway was frozen, dead or cut off. */
     long reachableUs(int gateway, long fromUs, long toUs) {
-        long reachable = 0;
-        long countedTo = fromUs;
-        for (Spell spell : spells) {
-            boolean silenced = spell.silencedGateways().contains(gateway);
-            boolean onTheLink = spell.delaysClientLink()
-                    && (silenced || spell.silencedGateways().isEmpty());
-            if ((silenced || onTheLink) && spell.startUs() < toUs && spell.endUs() > countedTo) {
-                reachable += Math.max(0, spell.startUs() - countedTo);
-                // What a link drops stays unreachable until TCP sends it again, however long after the fault that is.
-                countedTo = onTheLink ? toUs : Math.min(toUs, spell.endUs());
-            }
-        }
-        return reachable + toUs - countedTo;
+        return without(spell -> spell.gateways().contains(gateway) ? spell.silentShare() : 0, fromUs, toUs);
     }
 
-    /** When the last fault that began before a moment was over; or the earlier moment, if that is later. */
-    long clearSince(long earliestUs, long beforeUs) {
+    /** How long a stretch of time is, less the time in which any fault that has an end was in force. */
+    long calmUs(long fromUs, long toUs) {
+        return without(spell -> spell.endUs() == FOREVER ? 0 : 1, fromUs, toUs);
+    }
+
+    private long without(ToDoubleFunction<Spell> shareLeftOut, long fromUs, long toUs) {
+        long left = toUs - fromUs;
+        long countedTo = fromUs;
+        for (Spell spell : spells) {
+            long overlapUs = Math.min(toUs, spell.endUs()) - Math.max(countedTo, spell.startUs());
+            double share = overlapUs > 0 ? shareLeftOut.applyAsDouble(spell) : 0;
+            if (share > 0) {
+                left -= Math.round(share * overlapUs);
+                countedTo = Math.min(toUs, spell.endUs());
+            }
+        }
+        return left;
+    }
+
+    /**
+     * The latest that an attempt can have arrived, if it left during a fault that the generator could not time.
+     * TCP's backoff doubles, so after the fault's end it takes at most as long again as the fault lasted.
+     */
+    long latestArrivalUs(int gateway, long leftUs) {
+        long latest = leftUs;
+        for (Spell spell : spells) {
+            if (spell.unmeasuredLink()
+                    && spell.covers(leftUs)
+                    && spell.gateways().contains(gateway)) {
+                latest = Math.max(latest, spell.endUs() == FOREVER ? FOREVER : 2 * spell.endUs() - spell.startUs());
+            }
+        }
+        return latest;
+    }
+
+    /** From when no fault that began before a moment can have kept the store out of reach; at least the earlier one. */
+    long storeInReachSince(long earliestUs, long beforeUs) {
         return spells.stream()
-                .filter(spell -> spell.startUs() < beforeUs)
+                .filter(spell -> spell.startUs() < beforeUs && !LEAVE_THE_STORE_IN_REACH.contains(spell.kind()))
                 .mapToLong(Spell::overUs)
                 .reduce(earliestUs, Math::max);
+    }
+
+    /** The id of the last fault that had begun by a moment, or else of the first. */
+    String idNear(long atUs) {
+        return spells.stream()
+                .reduce((near, next) -> next.startUs() <= atUs ? next : near)
+                .map(Spell::id)
+                .orElse("load");
     }
 }

@@ -27,8 +27,8 @@ record Figures(RunRecord run, Timeline timeline, WorkLog work) {
                 timeline.of(Count.TIMEOUTS).perSecond(),
                 attempts,
                 byTier(tier -> timeline.organicCalls(tier).perSecond()),
-                amplification.byTier(ratios -> Arrays.stream(ratios.byStep)
-                        .map(ratio -> Math.round(ratio * 1e3) / 1e3)
+                amplification.byTier(ratios -> ratios.windows.stream()
+                        .mapToDouble(window -> Math.ceil(window.ratio() * 1e3 - 1e-9) / 1e3)
                         .toArray()),
                 byTier(this::limits),
                 latencies(50),

@@ -8,6 +8,18 @@ import java.util.List;
  * @param evidence for a broken check, a few cases: what is wrong, then the history lines that show it
  */
 public record Finding(String name, Status status, String limit, String measured, List<String> evidence) {
+    private static final String DOUBT = " cannot be judged, because the generator stalled: ";
+
+    /** A cause for voiding one check of one fault: the generator's stalls are enough to explain what it saw. */
+    static String doubt(String faultId, String check, String seen) {
+        return faultId + ": " + check + DOUBT + seen;
+    }
+
+    /** Whether a cause for voiding a run concerns only this check. */
+    public boolean isDoubtedBy(String voidCause) {
+        return voidCause.contains(": " + name + DOUBT);
+    }
+
     static Finding of(String name, boolean held, String limit, String measured, List<String> evidence) {
         return new Finding(name, held ? Status.HELD : Status.BROKEN, limit, measured, evidence);
     }

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.check.Faults.Spell;
+import java.util.Optional;
 
 /** Good answers over organic arrivals in every 1 s window, held against their level before the first fault. */
 final class Goodput {
@@ -13,15 +14,11 @@ final class Goodput {
     /**
      * How a recovery went.
      *
-     * @param fromUs the fault's end, or that of a later one which came before there had been time to recover
      * @param atUs the start of the windows that held; if not {@code seen}, the earliest that it could still be
+     * @param tookUs from the fault's end until then, less any time in which another fault was in force
      * @param seen whether they were seen to hold for the whole 10 s
      */
-    record Return(long fromUs, long atUs, boolean seen) {
-        long tookUs() {
-            return atUs - fromUs;
-        }
-    }
+    record Return(long atUs, long tookUs, boolean seen) {}
 
     private final Faults faults;
     private final boolean hasLevel;
@@ -32,7 +29,9 @@ final class Goodput {
     Goodput(Steps good, Steps organic, int warmSteps, Faults faults) {
         this.faults = faults;
         hasLevel = good.sum(0, warmSteps) > 0;
-        double needed = SHARE_OF_PRE_FAULT * good.sum(0, warmSteps) / Math.max(1, organic.sum(0, warmSteps));
+        // Retries left from the warm-up can put good answers above arrivals for a while. That is no level to keep.
+        double level = Math.min(1, (double) good.sum(0, warmSteps) / Math.max(1, organic.sum(0, warmSteps)));
+        double needed = SHARE_OF_PRE_FAULT * level;
         int windows = Math.max(0, good.size() - WINDOW + 1);
         streak = new int[windows + 1];
         for (int step = windows - 1; step >= 0; step--) {
@@ -46,38 +45,40 @@ final class Goodput {
         return hasLevel;
     }
 
+    /** Each fault is timed from its own end. A later one stops the clock while it is in force, and never resets it. */
     Return after(Spell fault) {
-        Return result = from(fault.overUs());
-        for (Spell later : faults.spells()) {
-            if (interrupts(later, result)) {
-                result = from(later.overUs());
+        int windows = streak.length - 1;
+        for (int step = (int) Math.min(Math.ceilDiv(Math.max(0, fault.overUs()), Timeline.STEP_US), windows);
+                ;
+                step++) {
+            boolean held = streak[step] > HOLD - WINDOW;
+            if (held || step + streak[step] == windows) {
+                return at(step, fault, held);
+            }
+            Optional<Spell> later = cutShortBy(step);
+            if (later.isPresent()) {
+                // The 10 s are seen once the later fault is over.
+                return at(step, fault, after(later.get()).seen());
             }
         }
-        return result;
     }
 
-    /** A fault that strikes within the limit, or while the 10 s are being counted, starts the clock again. */
-    private boolean interrupts(Spell later, Return result) {
-        if (later.overUs() <= result.fromUs() || (result.seen() && result.atUs() <= later.startUs())) {
-            return false;
+    /** The fault that began after the first good window from this step on, and that the first bad one saw. */
+    private Optional<Spell> cutShortBy(int step) {
+        if (streak[step] == 0) {
+            return Optional.empty();
         }
-        if (result.seen() && result.atUs() + HOLD * Timeline.STEP_US <= later.overUs()) {
-            return false;
-        }
-        long limitUs = result.fromUs() + LIMIT_US;
-        if (later.startUs() <= limitUs) {
-            return true;
-        }
-        int atLimit = (int) Math.min(limitUs / Timeline.STEP_US, streak.length - 1);
-        return streak[atLimit] > 0 && (atLimit + streak[atLimit] + WINDOW) * Timeline.STEP_US >= later.startUs();
+        long windowUs = WINDOW * Timeline.STEP_US;
+        long badFromUs = (step + streak[step]) * Timeline.STEP_US;
+        return faults.spells().stream()
+                .filter(later -> later.startUs() >= step * Timeline.STEP_US + windowUs
+                        && later.startUs() < badFromUs + windowUs
+                        && later.overUs() >= badFromUs)
+                .findFirst();
     }
 
-    private Return from(long endUs) {
-        int windows = streak.length - 1;
-        int step = (int) Math.min(Math.ceilDiv(Math.max(0, endUs), Timeline.STEP_US), windows);
-        while (streak[step] <= HOLD - WINDOW && step + streak[step] < windows) {
-            step++;
-        }
-        return new Return(endUs, Math.max(endUs, step * Timeline.STEP_US), streak[step] > HOLD - WINDOW);
+    private Return at(int step, Spell fault, boolean seen) {
+        long atUs = Math.max(fault.overUs(), step * Timeline.STEP_US);
+        return new Return(atUs, faults.calmUs(fault.overUs(), atUs), seen);
     }
 }

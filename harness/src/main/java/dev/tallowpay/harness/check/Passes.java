@@ -14,19 +14,21 @@ import java.util.stream.IntStream;
 final class Passes {
     private Passes() {}
 
-    static Tally run(RunRecord run, List<Choice> choices, Breaches breaches) throws IOException {
+    static Tally run(RunRecord run, Delays delays, List<Choice> choices, Breaches breaches, ExpiredWork expiredWork)
+            throws IOException {
         PriceBook prices = prices(run);
-        List<RunRecord.File> files = run.files(Section.REQUESTS, Section.AUDIT, Section.PRICES);
+        List<RunRecord.File> files = run.files(Section.REQUESTS, Section.AUDIT, Section.PRICES, Section.DELAYS);
         long bytes = 0;
         for (RunRecord.File file : files) {
             bytes += Files.size(file.path());
         }
-        Tally total = new Tally(run, choices);
+        Tally total = new Tally(run, delays, choices);
         try (Buckets buckets = new Buckets(scratchFolder(run), bytes)) {
             Parallel.forEach(files, file -> {
-                Tally tally = new Tally(run, choices);
+                Tally tally = new Tally(run, delays, choices);
                 try (Buckets.Writer facts = buckets.new Writer()) {
-                    HistoryReader.read(file.path(), new Scan(file.log(), run.faults(), prices, breaches, facts, tally));
+                    HistoryReader.read(
+                            file.path(), new Scan(file.log(), run, prices, breaches, facts, tally, expiredWork));
                 }
                 synchronized (total) {
                     total.add(tally);

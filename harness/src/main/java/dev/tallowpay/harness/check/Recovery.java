@@ -7,11 +7,14 @@ import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Slice.Choice;
 import dev.tallowpay.harness.check.Timeline.Count;
 import dev.tallowpay.harness.history.Kind;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The fifth promise, and what each fault cost. */
@@ -19,29 +22,61 @@ final class Recovery {
     static final String NAME = "recovery";
     private static final String LIMIT =
             "90% of goodput within 15 s; meanwhile refusals carry a hint, with p99 at most 100 ms";
-    private static final double REFUSAL_LIMIT_MS = 100;
 
     final List<FaultResult> results = new ArrayList<>();
 
+    /** What would be a breach, had the generator's stalls not been enough to explain it. */
+    final List<String> doubts = new ArrayList<>();
+
+    private final RunRecord run;
     private final Tally tally;
-    private final List<Goodput> goodputs;
     private final List<String> broken = new ArrayList<>();
     private final List<String> unseen = new ArrayList<>();
 
-    Recovery(RunRecord run, Tally tally) {
+    Recovery(RunRecord run, Tally tally, Delays delays) throws IOException {
+        this.run = run;
         this.tally = tally;
-        Timeline timeline = tally.timeline;
-        int warm = timeline.stepNear(run.warmUntilUs());
-        goodputs = Stream.of(
-                        new Goodput(timeline.of(Count.GOOD), timeline.of(Count.ORGANIC), warm, run.faults()),
+        List<Spell> faults = run.faults().spells();
+        List<Goodput> goodputs = goodputs(tally.timeline::of);
+        List<Goodput> asPlanned = goodputs(tally.timeline::asPlanned);
+        List<Return> returns =
+                faults.stream().map(fault -> latest(goodputs, fault)).toList();
+        List<Refusals> refusals = IntStream.range(0, faults.size())
+                .mapToObj(i ->
+                        new Refusals(faults.get(i).startUs(), returns.get(i).atUs()))
+                .toList();
+        Refusals.gather(run, delays, refusals);
+        if (goodputs.isEmpty()) {
+            unseen.add("no good answer came before the first fault");
+        }
+        for (int i = 0; i < faults.size(); i++) {
+            Spell fault = faults.get(i);
+            judge(fault, returns.get(i), latest(asPlanned, fault));
+            judge(fault, refusals.get(i));
+            results.add(result(fault, returns.get(i), refusals.get(i)));
+        }
+    }
+
+    /** Of all traffic, and of checkouts alone. */
+    private List<Goodput> goodputs(Function<Count, Steps> counts) {
+        int warm = tally.timeline.stepNear(run.warmUntilUs());
+        return Stream.of(
+                        new Goodput(counts.apply(Count.GOOD), counts.apply(Count.ORGANIC), warm, run.faults()),
                         new Goodput(
-                                timeline.of(Count.GOOD_CHECKOUTS),
-                                timeline.of(Count.ORGANIC_CHECKOUTS),
+                                counts.apply(Count.GOOD_CHECKOUTS),
+                                counts.apply(Count.ORGANIC_CHECKOUTS),
                                 warm,
                                 run.faults()))
                 .filter(Goodput::hasLevel)
                 .toList();
-        run.faults().spells().forEach(fault -> results.add(judge(fault, run)));
+    }
+
+    private static Return latest(List<Goodput> goodputs, Spell fault) {
+        return goodputs.stream()
+                .map(goodput -> goodput.after(fault))
+                .reduce((a, b) -> new Return(
+                        Math.max(a.atUs(), b.atUs()), Math.max(a.tookUs(), b.tookUs()), a.seen() && b.seen()))
+                .orElse(new Return(fault.overUs(), 0, false));
     }
 
     /** The slices that a tally must have for this. */
@@ -56,44 +91,48 @@ final class Recovery {
         return Choice.of(fault.startUs(), endUs, kinds);
     }
 
-    private FaultResult judge(Spell fault, RunRecord run) {
-        List<Return> returns =
-                goodputs.stream().map(goodput -> goodput.after(fault)).toList();
-        boolean seen = !returns.isEmpty() && returns.stream().allMatch(Return::seen);
-        long tookUs = returns.stream().mapToLong(Return::tookUs).max().orElse(0);
-        long backUs = returns.stream().mapToLong(Return::atUs).max().orElse(fault.overUs());
-        if (tookUs > Goodput.LIMIT_US) {
+    private void judge(Spell fault, Return back, Return asPlanned) {
+        if (back.seen() && back.tookUs() <= Goodput.LIMIT_US) {
+            return;
+        }
+        if (asPlanned.seen() && asPlanned.tookUs() <= Goodput.LIMIT_US) {
+            doubts.add(Finding.doubt(fault.id(), NAME, "goodput dipped"));
+        } else if (back.tookUs() > Goodput.LIMIT_US) {
             broken.add(String.format(
                     Locale.ROOT,
                     "%s: goodput was not back until at least %.1f s after it ended",
                     fault.id(),
-                    tookUs / 1e6));
-        } else if (!seen) {
-            unseen.add(
-                    returns.isEmpty()
-                            ? "no good answer came before the first fault"
-                            : "the load stopped before goodput had held for 10 s after " + fault.id());
+                    back.tookUs() / 1e6));
+        } else {
+            unseen.add("the load stopped before goodput had held for 10 s after " + fault.id());
         }
+    }
+
+    private void judge(Spell fault, Refusals refusals) {
+        if (refusals.tooSlowWithoutStalls()) {
+            broken.add(fault.id() + ": " + refusals.diagnosis());
+        } else if (refusals.tooSlow()) {
+            doubts.add(Finding.doubt(
+                    fault.id(), NAME, String.format(Locale.ROOT, "the p99 of refusals was %.1f ms", refusals.p99Ms())));
+        }
+    }
+
+    private FaultResult result(Spell fault, Return back, Refusals refusals) {
         Timeline timeline = tally.timeline;
-        int from = timeline.stepNear(fault.startUs());
-        int to = timeline.stepNear(backUs + Timeline.STEP_US);
-        double refusalP99Ms = timeline.refusalLatencies(from, to).percentileMs(99);
-        if (refusalP99Ms > REFUSAL_LIMIT_MS) {
-            broken.add(String.format(Locale.ROOT, "%s: the p99 of refusals was %.1f ms", fault.id(), refusalP99Ms));
-        }
         Slice checkouts = tally.slice(during(fault, run, Kind.CHECKOUT));
         Slice caught = tally.slice(during(fault, run));
-        Latencies good = timeline.goodLatencies(from, to);
+        Latencies good = timeline.goodLatencies(
+                timeline.stepNear(fault.startUs()), timeline.stepNear(back.atUs() + Timeline.STEP_US));
         return new FaultResult(
                 fault.id(),
                 fault.kind(),
                 fault.nodes(),
                 fault.startUs() / 1e6,
                 fault.endUs() == Faults.FOREVER ? null : fault.endUs() / 1e6,
-                seen ? tookUs / 1e6 : null,
+                back.seen() ? back.tookUs() / 1e6 : null,
                 Slice.share(checkouts.finished, checkouts.requests),
                 checkouts.requests,
-                refusalP99Ms,
+                refusals.p99Ms(),
                 (double) caught.timeouts / Math.max(1, caught.attempts),
                 good.percentileMs(99),
                 good.percentileMs(99.9));
@@ -102,6 +141,9 @@ final class Recovery {
     Finding finding(Breaches breaches, Evidence evidence) {
         List<String> lines = new ArrayList<>(broken);
         lines.addAll(evidence.lines(breaches.cases(Rule.HINTS)));
+        if (lines.isEmpty() && !doubts.isEmpty()) {
+            return Finding.notRun(NAME, LIMIT, doubts.getFirst());
+        }
         if (lines.isEmpty() && (results.isEmpty() || !unseen.isEmpty())) {
             return Finding.notRun(NAME, LIMIT, results.isEmpty() ? "the run had no fault" : unseen.getFirst());
         }

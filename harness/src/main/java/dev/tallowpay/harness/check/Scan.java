@@ -11,6 +11,7 @@ import dev.tallowpay.harness.history.LoadLog;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
+import dev.tallowpay.policies.PolicyName;
 import java.util.function.Consumer;
 
 /** The pass over one history file: judges what it can at once, counts, and files the rest by shopper. */
@@ -24,14 +25,24 @@ final class Scan implements Consumer<Entry> {
     private final FeedCheck feeds;
     private final Buckets.Writer facts;
     private final Tally tally;
+    private final ExpiredWork expiredWork;
 
-    Scan(LoadLog log, Faults faults, PriceBook prices, Breaches breaches, Buckets.Writer facts, Tally tally) {
+    Scan(
+            LoadLog log,
+            RunRecord run,
+            PriceBook prices,
+            Breaches breaches,
+            Buckets.Writer facts,
+            Tally tally,
+            ExpiredWork expiredWork) {
         this.log = log;
-        this.faults = faults;
+        this.faults = run.faults();
+        this.expiredWork = expiredWork;
         this.breaches = breaches;
         this.facts = facts;
         this.tally = tally;
-        answers = new AnswerCheck(prices, breaches);
+        answers = new AnswerCheck(
+                prices, breaches, PolicyName.parse(run.drill().policy()).resendsInside());
         feeds = new FeedCheck(log.openingCredit(), breaches, facts);
     }
 
@@ -46,7 +57,7 @@ final class Scan implements Consumer<Entry> {
                 tally.accountsAudited++;
                 feeds.end(entry.getFinalState());
             }
-            case IS_NOT_SET -> {}
+            case DELAY, IS_NOT_SET -> {}
         }
     }
 
@@ -55,6 +66,7 @@ final class Scan implements Consumer<Entry> {
         boolean correct = answers.check(story);
         if (story.request.getCounted()) {
             tally.count(story, correct);
+            expiredWork.allowForLink(story);
         }
         if (story.kind.write()) {
             write(story);
@@ -115,8 +127,8 @@ final class Scan implements Consumer<Entry> {
         long askedUs = state.getAskedUs() - log.startUs();
         long answeredUs = state.getAnsweredUs() - log.startUs() + 1;
         if (state.getClosing()) {
-            // The record cannot tell which faults kept the store out of reach, so each one counts as if it had.
-            long tookUs = answeredUs - faults.clearSince(askedUs, answeredUs);
+
+            long tookUs = answeredUs - faults.storeInReachSince(askedUs, answeredUs);
             tally.keysClosed += state.getState() == Said.NOTHING ? 0 : 1;
             tally.slowestCloseUs = Math.max(tally.slowestCloseUs, tookUs);
             if (state.getState() == Said.OPEN) {

@@ -58,7 +58,7 @@ final class Slice {
         this.choice = choice;
     }
 
-    void add(Story story, @Nullable Attempt goodAnswer, Faults faults) {
+    void add(Story story, @Nullable Attempt goodAnswer, Delays delays) {
         if (!choice.takes(story)) {
             return;
         }
@@ -73,7 +73,7 @@ final class Slice {
             writeAttemptsInDoubt += story.inDoubt(attempt) ? 1 : 0;
             timeouts += story.timeout(attempt) ? 1 : 0;
             if (story.refusal(attempt)) {
-                refusals.add(story.refusalLatencyUs(attempt, faults));
+                refusals.add(delays.refusalLatencyUs(story, attempt));
             }
         }
         if (goodAnswer != null) {

@@ -104,9 +104,13 @@ final class Story {
         return attempt.getWaitUs() + attempt.getTookUs() + attempt.getLinkUs();
     }
 
-    /** From the planned start, less the device's own link and any time in which the gateway could not answer. */
-    long refusalLatencyUs(Attempt attempt, Faults faults) {
-        long from = leftUs(attempt) - Math.max(0, attempt.getWaitUs() - attempt.getLinkUs());
-        return faults.reachableUs(attempt.getGateway(), from, leftUs(attempt) + attempt.getTookUs());
+    long plannedUs(Attempt attempt) {
+        return plannedUs + attempt.getPlannedUs();
+    }
+
+    /** Whether an attempt is the client's retry at a time that the refusal before it had booked. */
+    boolean keepsAppointment(Attempt retry) {
+        return request.getAttemptsList().stream()
+                .anyMatch(before -> before.getNumber() == retry.getNumber() - 1 && before.getBooked());
     }
 }

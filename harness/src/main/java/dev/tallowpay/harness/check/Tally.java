@@ -18,13 +18,13 @@ final class Tally {
     long keysClosed;
     long slowestCloseUs;
 
-    private final Faults faults;
+    private final Delays delays;
     private final Slice[] slices;
     private final Map<Choice, Slice> byChoice = new HashMap<>();
 
-    Tally(RunRecord run, List<Choice> choices) {
-        timeline = new Timeline(run);
-        faults = run.faults();
+    Tally(RunRecord run, Delays delays, List<Choice> choices) {
+        timeline = new Timeline(run, delays);
+        this.delays = delays;
         slices = choices.stream().distinct().map(Slice::new).toArray(Slice[]::new);
         for (Slice slice : slices) {
             byChoice.put(slice.choice, slice);
@@ -35,7 +35,7 @@ final class Tally {
         Attempt goodAnswer = correct ? story.firstInTime() : null;
         timeline.add(story, goodAnswer);
         for (Slice slice : slices) {
-            slice.add(story, goodAnswer, faults);
+            slice.add(story, goodAnswer, delays);
         }
     }
 

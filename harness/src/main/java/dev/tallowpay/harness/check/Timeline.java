@@ -23,71 +23,93 @@ final class Timeline {
         GOOD_CHECKOUTS,
         ATTEMPTS,
         OUR_ATTEMPTS,
+        OUR_FIRST_ATTEMPTS,
+        OUR_BOOKED_RETRIES,
+        /** Attempts that left late, in the bunch that follows a stall of the generator. */
+        OWED_ATTEMPTS,
         REFUSALS,
         TIMEOUTS
     }
 
+    /** A step is -1 outside the timeline. */
+    private record Moment(int step, int stepAsPlanned) {}
+
     final int steps;
 
-    private final Faults faults;
+    private final Delays delays;
     private final long[][] counts;
+    private final long[][] countsAsPlanned;
     private final long[][] organicCalls;
     private final Latencies[] good;
-    private final Latencies[] refusals;
 
-    Timeline(RunRecord run) {
-        steps = (int) (run.stoppedUs() / STEP_US);
-        faults = run.faults();
+    Timeline(RunRecord run, Delays delays) {
+        steps = steps(run);
+        this.delays = delays;
+        countsAsPlanned = new long[Count.values().length][steps];
         counts = new long[Count.values().length][steps];
         organicCalls = new long[TIERS.length][steps];
         good = new Latencies[Math.ceilDiv(steps, STEPS_PER_HISTOGRAM)];
-        refusals = new Latencies[good.length];
+
         Arrays.setAll(good, _ -> new Latencies());
-        Arrays.setAll(refusals, _ -> new Latencies());
+    }
+
+    static int steps(RunRecord run) {
+        return (int) (run.stoppedUs() / STEP_US);
     }
 
     void add(Story story, @Nullable Attempt goodAnswer) {
         boolean ours = story.stream.ours();
         boolean checkout = story.kind == Kind.CHECKOUT;
-        int issued = step(story.issuedUs());
+        Moment issued = moment(story.issuedUs(), delays.owedUs(story, story.plannedUs));
         count(Count.ORGANIC, issued, true);
         count(Count.ORGANIC_CHECKOUTS, issued, checkout);
         count(Count.OUR_ORGANIC, issued, ours);
         for (Tier tier : TIERS) {
-            if (issued >= 0 && story.kind.calls(tier)) {
-                organicCalls[tier.ordinal()][issued]++;
+            if (issued.step() >= 0 && story.kind.calls(tier)) {
+                organicCalls[tier.ordinal()][issued.step()]++;
             }
         }
         for (Attempt attempt : story.request.getAttemptsList()) {
-            int left = step(story.leftUs(attempt));
-            int ended = step(story.endedUs(attempt));
-            count(Count.ATTEMPTS, left, true);
-            count(Count.OUR_ATTEMPTS, left, ours);
-            count(Count.TIMEOUTS, ended, story.timeout(attempt));
-            if (ended >= 0 && story.refusal(attempt)) {
-                count(Count.REFUSALS, ended, true);
-                refusals[ended / STEPS_PER_HISTOGRAM].add(story.refusalLatencyUs(attempt, faults));
-            }
+            add(story, attempt, goodAnswer != null && goodAnswer.getNumber() == attempt.getNumber());
         }
-        int answered = goodAnswer == null ? -1 : step(story.endedUs(goodAnswer));
-        if (goodAnswer != null && answered >= 0) {
-            count(Count.GOOD, answered, true);
-            count(Count.GOOD_CHECKOUTS, answered, checkout);
-            good[answered / STEPS_PER_HISTOGRAM].add(Story.latencyUs(goodAnswer));
+    }
+
+    private void add(Story story, Attempt attempt, boolean isGood) {
+        boolean ours = story.stream.ours();
+        boolean first = attempt.getNumber() == 1;
+        long owedUs = delays.owedUs(story, story.plannedUs(attempt));
+        Moment left = moment(story.leftUs(attempt), owedUs);
+        count(Count.ATTEMPTS, left, true);
+        count(Count.OUR_ATTEMPTS, left, ours);
+        count(Count.OUR_FIRST_ATTEMPTS, left, ours && first);
+        count(Count.OUR_BOOKED_RETRIES, left, ours && !first && story.keepsAppointment(attempt));
+        count(Count.OWED_ATTEMPTS, left, owedUs > 0);
+        Moment ended = moment(story.endedUs(attempt), owedUs);
+        count(Count.TIMEOUTS, ended, story.timeout(attempt));
+        count(Count.REFUSALS, ended, story.refusal(attempt));
+        count(Count.GOOD, ended, isGood);
+        count(Count.GOOD_CHECKOUTS, ended, isGood && story.kind == Kind.CHECKOUT);
+        if (isGood && ended.step() >= 0) {
+            good[ended.step() / STEPS_PER_HISTOGRAM].add(Story.latencyUs(attempt));
         }
     }
 
     void add(Timeline other) {
         addRows(counts, other.counts);
+        addRows(countsAsPlanned, other.countsAsPlanned);
         addRows(organicCalls, other.organicCalls);
         for (int i = 0; i < good.length; i++) {
             good[i].add(other.good[i]);
-            refusals[i].add(other.refusals[i]);
         }
     }
 
     Steps of(Count count) {
         return new Steps(counts[count.ordinal()]);
+    }
+
+    /** As it would have been had the generator never stalled, and all else taken as long as it did. */
+    Steps asPlanned(Count count) {
+        return new Steps(countsAsPlanned[count.ordinal()]);
     }
 
     /** The calls that the organic requests would make to a tier without faults. */
@@ -97,11 +119,11 @@ final class Timeline {
 
     /** Of the good answers that arrived in these steps, widened to half seconds. */
     Latencies goodLatencies(int from, int to) {
-        return merge(good, from, to);
-    }
-
-    Latencies refusalLatencies(int from, int to) {
-        return merge(refusals, from, to);
+        Latencies all = new Latencies();
+        for (int i = from / STEPS_PER_HISTOGRAM; i < Math.ceilDiv(to, STEPS_PER_HISTOGRAM); i++) {
+            all.add(good[i]);
+        }
+        return all;
     }
 
     /** The step that holds a moment, or the nearest end of the timeline. */
@@ -113,18 +135,17 @@ final class Timeline {
         return atUs >= 0 && atUs / STEP_US < steps ? (int) (atUs / STEP_US) : -1;
     }
 
-    private void count(Count count, int step, boolean applies) {
-        if (applies && step >= 0) {
-            counts[count.ordinal()][step]++;
-        }
+    private Moment moment(long atUs, long owedUs) {
+        return new Moment(step(atUs), step(atUs - owedUs));
     }
 
-    private static Latencies merge(Latencies[] histograms, int from, int to) {
-        Latencies all = new Latencies();
-        for (int i = from / STEPS_PER_HISTOGRAM; i < Math.ceilDiv(to, STEPS_PER_HISTOGRAM); i++) {
-            all.add(histograms[i]);
+    private void count(Count count, Moment at, boolean applies) {
+        if (applies && at.step() >= 0) {
+            counts[count.ordinal()][at.step()]++;
         }
-        return all;
+        if (applies && at.stepAsPlanned() >= 0) {
+            countsAsPlanned[count.ordinal()][at.stepAsPlanned()]++;
+        }
     }
 
     private static void addRows(long[][] sums, long[][] more) {

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 final class Stage implements AutoCloseable {
     private final Part part;
     private final PolicyName policy;
+    private final List<FaultPlan> faults;
     private final HarnessClock clock;
     private final Shim shim;
     private final Fleet fleet;
@@ -40,6 +41,7 @@ final class Stage implements AutoCloseable {
             throws IOException, InterruptedException {
         this.part = part;
         this.policy = policy;
+        this.faults = faults;
         this.clock = HarnessClock.anchor(part.index());
         this.shim = new Shim(scratch(part).resolve("shim"));
         Map<String, Map<String, String>> environments = new HashMap<>();
@@ -88,7 +90,9 @@ final class Stage implements AutoCloseable {
                 cluster.slots(Tier.GATEWAY).stream().map(Slot::url).toList(),
                 cluster.tokenKey(),
                 cluster.topology().openingCredit(),
-                cluster.topology().tls() ? cluster.authorityFile() : null);
+                cluster.topology().tls() ? cluster.authorityFile() : null,
+                faults.stream()
+                        .anyMatch(fault -> fault.mayDelayClientsOf(cluster.slots(Tier.GATEWAY), cluster.slots())));
     }
 
     /** The whole cluster's nodes by tier, spares aside. */

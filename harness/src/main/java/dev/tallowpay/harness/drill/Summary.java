@@ -75,7 +75,7 @@ public final class Summary {
                     .formatted(label(finding.status()), finding.name(), "", finding.limit(), "", finding.measured()));
             finding.evidence().stream()
                     .flatMap(String::lines)
-                    .limit(8)
+                    .limit(40)
                     .forEach(line -> text.append("%13s%s%n".formatted("", line)));
         }
         return text.toString();

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** Faults of a node's disk, and of its wall clock, which the same shim provides. */
 final class DiskFaults {
@@ -45,15 +46,16 @@ final class DiskFaults {
         return Evidence.ofAny(refused, "writes failed with ENOSPC");
     }
 
-    Evidence clockStep(List<Slot> nodes, Duration step, Lifetime lifetime) throws IOException, InterruptedException {
-        // A node need not look at its wall clock at all, so the count is no test of the fault.
-        boolean stepped = fleet.processes(nodes).size() == nodes.size() && shim.isLoadedIn(fleet.processes(nodes));
-        long reads = hold(nodes, Field.CLOCK_OFFSET_NANOS, step.toNanos(), Field.CLOCK_READS_STEPPED, lifetime);
-        return new Evidence(
-                stepped,
-                stepped
-                        ? "clocks stepped, and read %,d times".formatted(reads)
-                        : "a node was down, or lacked the shim");
+    /** Under the harness every node reads its wall clock ten times a second, whether it needs to or not. */
+    Evidence clockStep(List<Slot> nodes, Duration step, Lifetime lifetime) throws InterruptedException {
+        Field reads = Field.CLOCK_READS_STEPPED;
+        List<Long> before =
+                nodes.stream().map(node -> sum(List.of(node), reads)).toList();
+        hold(nodes, Field.CLOCK_OFFSET_NANOS, step.toNanos(), reads, lifetime);
+        long stepped = IntStream.range(0, nodes.size())
+                .filter(i -> sum(List.of(nodes.get(i)), reads) > before.get(i))
+                .count();
+        return Evidence.ofAll(stepped, nodes.size(), "nodes seen to read a stepped clock");
     }
 
     Evidence powerLoss(List<Slot> nodes, long seed, Lifetime lifetime) throws IOException, InterruptedException {

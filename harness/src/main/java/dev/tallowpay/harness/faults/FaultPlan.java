@@ -58,6 +58,16 @@ public record FaultPlan(
         return !external && target.candidates(all).contains(node);
     }
 
+    /** Whether it holds up clients' traffic at any gateway that it hits. */
+    boolean delaysClients() {
+        return link.clients() && kind.layer() == FaultKind.Layer.NETWORK && kind != FaultKind.RESET;
+    }
+
+    /** Whether the harness itself might hold up traffic between clients and one of these nodes. */
+    public boolean mayDelayClientsOf(List<Slot> gateways, List<Slot> all) {
+        return delaysClients() && gateways.stream().anyMatch(gateway -> mayHit(gateway, all));
+    }
+
     public boolean needsPrivateNetwork() {
         return !external && kind.layer() == FaultKind.Layer.NETWORK;
     }

@@ -13,6 +13,8 @@ import java.lang.invoke.MethodHandle;
 final class Libc {
     private static final MethodHandle KILL = function("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle OPEN = function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle SOCKET =
+            function("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle CLOSE = function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle IOCTL = function(
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
@@ -31,6 +33,10 @@ final class Libc {
 
     static int open(MemorySegment path, int flags) {
         return (int) call(() -> (int) OPEN.invokeExact(path, flags));
+    }
+
+    static int socket(int family, int type, int protocol) {
+        return (int) call(() -> (int) SOCKET.invokeExact(family, type, protocol));
     }
 
     static void close(int fd) {

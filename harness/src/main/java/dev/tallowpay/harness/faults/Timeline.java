@@ -126,19 +126,23 @@ public final class Timeline {
                 .filter(node -> node.tier() == Tier.GATEWAY)
                 .map(Slot::index)
                 .toList();
-        boolean onClientLink = plan.link().clients() && !gateways.isEmpty();
-        boolean silences = switch (plan.kind()) {
-            case FREEZE, CRASH, POWER_LOSS, CPU_STARVATION -> true;
-            case DROP, HOLD -> onClientLink;
-            default -> false;
-        };
-        boolean delays = switch (plan.kind()) {
-            case DROP, HOLD, DELAY -> onClientLink;
-            default -> false;
+
+        double silentShare = switch (plan.kind()) {
+            case FREEZE, CRASH, POWER_LOSS -> 1;
+            case CPU_STARVATION -> 1 - plan.severity().cpuShare();
+            case DROP, HOLD -> plan.link().clients() ? 1 : 0;
+            default -> 0;
         };
         List<String> names = nodes.stream().map(Slot::name).toList();
         return new DrillLog.Fault(
-                plan.id(), plan.kind().label(), names, startS, endS, silences ? gateways : List.of(), delays);
+                plan.id(),
+                plan.kind().label(),
+                names,
+                startS,
+                endS,
+                gateways,
+                silentShare,
+                plan.external() && plan.delaysClients());
     }
 
     private static String names(List<Slot> nodes) {

@@ -32,9 +32,10 @@ public record DrillLog(
      * One spell of a fault. Spells with the same id that overlap, on any machines, are one spell.
      *
      * @param endS when it was undone or the process launched; null if it is permanent
-     * @param silencedGateways the gateways that it froze, killed or cut off from clients, by their
-     *     position in the generator's list
-     * @param delaysClientLink whether it drops, delays or holds traffic between clients and gateways
+     * @param gateways the gateways that it hit, by their position in the generator's list
+     * @param silentShare the share of its time in which they were frozen, dead or cut off from clients
+     * @param unmeasuredLink whether it drops, delays or holds their clients' traffic where the generator
+     *     cannot time it, which is between machines
      */
     public record Fault(
             String id,
@@ -42,8 +43,9 @@ public record DrillLog(
             List<String> nodes,
             double startS,
             @Nullable Double endS,
-            List<Integer> silencedGateways,
-            boolean delaysClientLink) {}
+            List<Integer> gateways,
+            double silentShare,
+            boolean unmeasuredLink) {}
 
     /** User plus system time so far. */
     public record CpuSample(double atS, double cpuS) {}

@@ -35,6 +35,7 @@ public final class HistoryText {
                         .map(event -> event(entry.getFeedPage().getOwner(), event))
                         .toList();
             case FINAL_STATE -> List.of(finalState(entry.getFinalState()));
+            case DELAY -> List.of(delay(entry.getDelay()));
             case IS_NOT_SET -> List.of();
         };
     }
@@ -79,6 +80,19 @@ public final class HistoryText {
         add(line, attempt.getAmount() != 0, "amount=" + attempt.getAmount());
         add(line, attempt.getSequencesCount() > 0, "events=" + attempt.getSequencesList());
         return line.toString();
+    }
+
+    private String delay(Delay delay) {
+        String what = delay.getCause() == Delay.Cause.STALL
+                ? "stalled"
+                : "had a write on the link to gateway=" + delay.getGateway();
+        return String.format(
+                Locale.ROOT,
+                "%s loop %d %s for %.1f ms",
+                time(delay.getFromUs()),
+                delay.getLoop(),
+                what,
+                (delay.getToUs() - delay.getFromUs()) / 1e3);
     }
 
     private String keyState(KeyState state) {

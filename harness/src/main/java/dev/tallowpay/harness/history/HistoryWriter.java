@@ -16,9 +16,10 @@ import java.util.Objects;
 public final class HistoryWriter implements Closeable {
     private static final int BUFFER_BYTES = 128 * 1024;
 
-    /** The kinds of file. Price changes are apart because the checker needs them before anything else. */
+    /** The kinds of file. Price changes and delays are apart because the checker needs them before anything else. */
     public enum Section {
         PRICES,
+        DELAYS,
         REQUESTS,
         AUDIT;
 
@@ -44,6 +45,10 @@ public final class HistoryWriter implements Closeable {
     public void add(Request request) {
         Section section = request.getKind() == Kind.PRICE_CHANGE.ordinal() ? Section.PRICES : Section.REQUESTS;
         add(section, Entry.newBuilder().setRequest(request));
+    }
+
+    public void add(Delay delay) {
+        add(Section.DELAYS, Entry.newBuilder().setDelay(delay));
     }
 
     public void add(KeyState state) {

@@ -65,6 +65,11 @@ public final class Names {
         return (long) part << 38 | (long) lane << 32;
     }
 
+    /** Tells the event loops of all machines apart. */
+    public static int loopOf(long request) {
+        return (int) (request >>> 32);
+    }
+
     public static int partOf(long request) {
         return (int) (request >>> 38);
     }

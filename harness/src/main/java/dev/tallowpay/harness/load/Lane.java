@@ -2,8 +2,10 @@ package dev.tallowpay.harness.load;
 
 import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.load.http.Dialer;
 import dev.tallowpay.harness.load.http.Gateway;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
@@ -21,6 +23,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop with its own devices, connections and history files. Lanes share nothing that
@@ -29,6 +33,9 @@ import java.util.concurrent.TimeUnit;
 final class Lane {
     /** Requests that fall due within a tick leave in one write. Their latency includes the wait. */
     private static final long TICK_MICROS = 1_000;
+
+    /** A gap between ticks from this length on goes into the history. */
+    private static final long STALL_NANOS = 20_000_000;
 
     /** Over all lanes and gateways. */
     private static final int MAX_CONNECTIONS = 2_048;
@@ -59,6 +66,9 @@ final class Lane {
     private final Map<Population, Crowd> crowds = new HashMap<>();
     private final TokenMint mint;
     private final Instant tokenExpiry = Instant.now().plus(Duration.ofDays(7));
+    private final @Nullable LinkMeter link;
+
+    private long tickedAt = System.nanoTime();
     private long nextRequestId;
     private Flush nextFlush = new Flush();
 
@@ -73,8 +83,12 @@ final class Lane {
         nextRequestId = Names.firstRequestId(world.part(), index);
         int maxConnections =
                 Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
-        gateways = world.gateways().stream()
-                .map(address -> new Gateway(loop, world.dialer(), address, maxConnections))
+        link = world.target().faultyLink()
+                ? new LinkMeter((gateway, from, to) -> delayed(Delay.Cause.LINK, gateway, from, to))
+                : null;
+        gateways = IntStream.range(0, world.gateways().size())
+                .mapToObj(gateway ->
+                        new Gateway(loop, dialer(gateway), world.gateways().get(gateway), maxConnections))
                 .toList();
         int firstShopper = 0;
         for (Population population : world.workload().populations()) {
@@ -83,13 +97,32 @@ final class Lane {
         }
     }
 
+    private Dialer dialer(int gateway) {
+        LinkMeter meter = link;
+        return meter == null ? world.dialer() : new Dialer(world.dialer(), () -> meter.tap(gateway));
+    }
+
     void start() {
         loop.scheduleAtFixedRate(this::tick, 0, TICK_MICROS, TimeUnit.MICROSECONDS)
                 .addListener(ticks -> broken.completeExceptionally(ticks.cause()));
     }
 
+    /** For when the loop has stopped. Returns how many entries the history holds. */
+    long close() throws IOException {
+
+        if (link != null) {
+            link.close();
+        }
+        history.close();
+        return history.entries();
+    }
+
     private void tick() {
         long now = System.nanoTime();
+        if (now - tickedAt >= STALL_NANOS) {
+            delayed(Delay.Cause.STALL, 0, tickedAt, now);
+        }
+        tickedAt = now;
         timers.advance(now);
         for (Source source : sources) {
             source.advance(now);
@@ -99,6 +132,26 @@ final class Lane {
         }
         nextFlush.at = System.nanoTime();
         nextFlush = new Flush();
+        if (link != null) {
+            link.tick();
+        }
+    }
+
+    private void delayed(Delay.Cause cause, int gateway, long from, long to) {
+        if (to - from >= TICK_MICROS * 1_000) {
+            history.add(Delay.newBuilder()
+                    .setCause(cause)
+                    .setLoop(Names.loopOf(nextRequestId))
+                    .setGateway(gateway)
+                    .setFromUs(world.micros(from))
+                    .setToUs(world.micros(to))
+                    .build());
+        }
+    }
+
+    /** While an answer is being read: how long it was seen to be on the link. */
+    long answerAgeNanos(long now) {
+        return link == null ? 0 : link.answerAgeNanos(now);
     }
 
     void play(Source source) {

@@ -73,8 +73,7 @@ final class Lanes {
         group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
         long entries = 0;
         for (Lane lane : lanes) {
-            lane.history.close();
-            entries += lane.history.entries();
+            entries += lane.close();
         }
         return entries;
     }

@@ -134,7 +134,7 @@ final class Send extends Timers.Timer implements Exchange {
         answer = received;
         int speed = link().readBytesPerSecond();
         long onLink = link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
-        record.setLinkUs(onLink / 1_000);
+        record.setLinkUs(onLink / 1_000).setBackUs(lane.answerAgeNanos(now) / 1_000);
         if (onLink == 0) {
             arrive(now);
         } else {

@@ -37,12 +37,22 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
         double amplification = worstAmplification(chain, position, report);
+        List<String> voidCauses = report.voidCauses().stream()
+                .filter(cause -> !concernsAnother(cause, chain, subject))
+                .toList();
         List<String> broken = new ArrayList<>();
         for (Finding finding : report.findings()) {
+            boolean doubted = voidCauses.stream().anyMatch(finding::isDoubtedBy);
             boolean fails = switch (finding.name()) {
-                case "amplification" -> finding.status() == Status.NOT_RUN || amplification > MOST_AMPLIFICATION;
+                case "amplification" ->
+                    switch (finding.status()) {
+                        case HELD, BROKEN -> amplification > MOST_AMPLIFICATION;
+                        case NOT_RUN ->
+                            report.voidCauses().stream().noneMatch(finding::isDoubtedBy)
+                                    || (amplification > MOST_AMPLIFICATION && !doubted);
+                    };
                 case "recovery" ->
-                    Double.isInfinite(recoveryS)
+                    (Double.isInfinite(recoveryS) && !doubted)
                             || finding.evidence().stream().anyMatch(line -> !concernsAnother(line, chain, subject));
                 default -> finding.status() != Status.HELD;
             };
@@ -50,15 +60,15 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
                 broken.add(finding.name());
             }
         }
-        List<String> voidCauses = report.voidCauses().stream()
-                .filter(cause -> !concernsAnother(cause, chain, subject))
-                .toList();
         List<String> remarks = new ArrayList<>(broken);
         remarks.addAll(voidCauses);
         if (recoveryS > subject.recoveryGoalS()) {
             remarks.add("missed the goal of " + subject.recoveryGoalS() + " s");
         }
-        Verdict verdict = !voidCauses.isEmpty() ? Verdict.VOID : broken.isEmpty() ? Verdict.PASS : Verdict.FAIL;
+        boolean onlyDoubts = voidCauses.stream()
+                .allMatch(cause -> report.findings().stream().anyMatch(finding -> finding.isDoubtedBy(cause)));
+        Verdict verdict =
+                onlyDoubts && !broken.isEmpty() ? Verdict.FAIL : voidCauses.isEmpty() ? Verdict.PASS : Verdict.VOID;
         return new Row(
                 subject.name(),
                 verdict,

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Catalog;
+import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.DrillLog;
 import dev.tallowpay.harness.history.FeedPage;
 import dev.tallowpay.harness.history.FeedPage.Event;
@@ -41,12 +42,14 @@ final class Planted {
     final List<DrillLog.Fault> faults = new ArrayList<>();
     final List<Threshold> thresholds = new ArrayList<>();
     final List<String> voidCauses = new ArrayList<>();
+    String policy = "coordinated";
     int parts = 1;
     double durationS;
     Lag lag = new Lag(1, 2);
     String auditFailure = "";
 
     private final List<Request.Builder> requests = new ArrayList<>();
+    private final List<Delay> delays = new ArrayList<>();
     private final List<KeyState> keyStates = new ArrayList<>();
     private final Map<Integer, FeedPage.Builder> feeds = new HashMap<>();
     private final Map<Integer, FinalState.Builder> finalStates = new HashMap<>();
@@ -149,7 +152,31 @@ final class Planted {
     }
 
     void fault(String id, double startS, double endS) {
-        faults.add(new DrillLog.Fault(id, "freeze", List.of("ledger-0"), startS, endS, List.of(), false));
+        faults.add(new DrillLog.Fault(id, "freeze", List.of("ledger-0"), startS, endS, List.of(), 1, false));
+    }
+
+    /** Puts a fault of the first gateway in place of the first fault. */
+    void gatewayFault(String kind, double silentShare, boolean unmeasuredLink) {
+        DrillLog.Fault old = faults.getFirst();
+        faults.set(
+                0,
+                new DrillLog.Fault(
+                        old.id(),
+                        kind,
+                        List.of("gateway-0"),
+                        old.startS(),
+                        old.endS(),
+                        List.of(0),
+                        silentShare,
+                        unmeasuredLink));
+    }
+
+    void delay(Delay.Cause cause, double fromS, double toS) {
+        delays.add(Delay.newBuilder()
+                .setCause(cause)
+                .setFromUs(RunRecord.micros(fromS))
+                .setToUs(RunRecord.micros(toS))
+                .build());
     }
 
     void write() throws IOException {
@@ -157,6 +184,7 @@ final class Planted {
         try (history) {
             requests.forEach(request -> history.add(request.build()));
             keyStates.forEach(history::add);
+            delays.forEach(history::add);
             feeds.values().forEach(feed -> history.add(feed.build()));
             finalStates.values().forEach(state -> history.add(state.build()));
         }
@@ -185,7 +213,7 @@ final class Planted {
                 part.drillLog(),
                 new DrillLog(
                         "planted",
-                        "coordinated",
+                        policy,
                         Map.of(),
                         "",
                         faults,

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Report.Verdict;
 import dev.tallowpay.harness.history.Attempt;
-import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Threshold;
 import dev.tallowpay.harness.history.Threshold.Metric;
@@ -112,11 +112,113 @@ class TimedRunTest {
     }
 
     @Test
-    void aSecondFaultStartsTheClockAgain() throws IOException {
+    void eachFaultIsTimedFromItsOwnEnd() throws IOException {
         run.fault("second", 15, 27);
-        Report report = play(40, atS -> outageUntil(atS < 15 ? 9 : 28).accept(atS));
-        assertThat(report.faults())
-                .allSatisfy(fault -> assertThat(fault.recoveryS()).isCloseTo(0.9, within(1e-9)));
+        Report report = play(40, atS -> outageUntil(atS < 15 ? 12 : 28).accept(atS));
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(2.9, 0.9);
+    }
+
+    @Test
+    void aSecondFaultStopsTheClockButDoesNotResetIt() throws IOException {
+        run.fault("second", 19, 20);
+        Report report = play(40, outageUntil(30));
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(19.9, 9.9);
+        assertThat(Planted.broken(report)).containsExactly("recovery");
+    }
+
+    @Test
+    void retriesLeftFromTheWarmUpDoNotRaiseTheLevelAboveAllRequests() throws IOException {
+        for (int i = 0; i < 400; i++) {
+            run.moved(Kind.CHECKOUT, PRICE, ++orders);
+            run.checkout(-1, refused(), charged(orders).setPlannedUs(1_000_000 + i * 12_000L));
+        }
+        assertThat(play(20, outageUntil(9)).faults().getFirst().recoveryS()).isZero();
+    }
+
+    @Test
+    void aSlowRefusalCountsEvenIfItEndsAfterRecovery() throws IOException {
+        Report report = play(20, atS -> {
+            if (atS >= 8.9 && atS < 9) {
+                run.checkout(atS, refused().setTookUs(1_900_000));
+            } else {
+                outageUntil(9).accept(atS);
+            }
+        });
+        assertThat(Planted.evidence(report)).contains("50 of 2,000 took over 100 ms");
+    }
+
+    @Test
+    void aStarvedGatewayIsExcusedOnlyForTheShareOfTimeInWhichItStoodStill() throws IOException {
+        run.gatewayFault("cpu_starvation", 0.9, false);
+        assertThat(play(20, slowRefusals(refused().setTookUs(1_500_000)))
+                        .faults()
+                        .getFirst()
+                        .refusalP99Ms())
+                .isCloseTo(150, within(2.0));
+    }
+
+    @Test
+    void aRefusalOverASlowLinkIsExcusedOnlyForItsOwnTimeOnIt() throws IOException {
+        run.gatewayFault("delay", 0, false);
+        Report report = play(
+                20,
+                slowRefusals(refused().setTookUs(550_000).setBackUs(200_000))
+                        .andThen(atS -> run.delay(Delay.Cause.LINK, atS, atS + 0.2)));
+        assertThat(report.faults().getFirst().refusalP99Ms()).isCloseTo(150, within(2.0));
+    }
+
+    @Test
+    void refusalsThatLayUnreadInAStalledGeneratorVoidTheRun() throws IOException {
+        run.delay(Delay.Cause.STALL, 5.5, 5.8);
+        Report report = play(20, atS -> {
+            if (atS >= 5.4 && atS < 5.5) {
+                run.checkout(atS, refused().setTookUs(RunRecord.micros(5.8 - atS)));
+            } else {
+                outageUntil(9).accept(atS);
+            }
+        });
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.promises()).containsEntry("recovery", Status.NOT_RUN);
+
+        // The same stall is no excuse for refusals that were slow without it.
+        for (int i = 0; i < 30; i++) {
+            run.checkout(5.4, refused().setTookUs(900_000));
+        }
+        assertThat(run.check().verdict()).isEqualTo(Verdict.FAIL);
+    }
+
+    @Test
+    void aBunchAfterAStallVoidsTheRunOnlyAsFarAsItExplainsIt() throws IOException {
+        run.delay(Delay.Cause.STALL, 20, 20.599);
+        Report report = play(25, atS -> {
+            if (atS >= 20 && atS < 20.599) {
+                long lagUs = RunRecord.micros(20.599 - atS);
+                run.moved(Kind.CHECKOUT, PRICE, ++orders);
+                run.checkout(atS, charged(orders).setWaitUs(lagUs)).setLagUs(lagUs);
+                nowNanos = 20_601_000_000L;
+                start(Work.CALL_PRICING, nowNanos, 0);
+            } else {
+                outageUntil(9).accept(atS);
+            }
+        });
+        assertThat(report.amplification().get("pricing")).isGreaterThan(1.2);
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.voidCauses()).singleElement().asString().contains("amplification", "the generator stalled");
+
+        for (int i = 0; i < 250; i++) {
+            start(Work.CALL_PRICING, nowNanos, 0);
+        }
+        assertThat(run.check().verdict()).isEqualTo(Verdict.FAIL);
+    }
+
+    private DoubleConsumer slowRefusals(Attempt.Builder refusal) {
+        return atS -> {
+            if (atS >= 5 && atS < 7) {
+                run.checkout(atS, refusal.clone());
+            } else {
+                serve(atS);
+            }
+        };
     }
 
     @Test
@@ -141,9 +243,15 @@ class TimedRunTest {
                 serve(atS);
             }
         });
-        assertThat(Planted.evidence(report)).contains("the p99 of refusals");
+        assertThat(Planted.evidence(report))
+                .contains(
+                        "the p99 of refusals",
+                        "1,500 of 1,500 took over 100 ms",
+                        "by status: 503 100%",
+                        "by gateway: gateway-0 100%",
+                        "5 s 33%");
 
-        run.faults.set(0, new DrillLog.Fault("stall", "freeze", List.of("gateway-0"), 5, 9.0, List.of(0), false));
+        run.gatewayFault("freeze", 1, false);
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
     }
 
@@ -191,18 +299,55 @@ class TimedRunTest {
     }
 
     @Test
-    void aLateStartBreaksThePromiseUnlessTheDevicesLinkHeldTheRequest() throws IOException {
+    void theWorstWindowIsDividedByKindOfAttempt() throws IOException {
+        Report report = play(20, atS -> run.checkout(atS, refused().setBooked(true), refused(), refused(), refused()));
+        assertThat(Planted.evidence(report)).contains("1,000 first attempts, 1,000 booked retries and 2,000 unbooked");
+    }
+
+    @Test
+    void aLateStartIsExcusedOnlyByItsOwnAttemptsTimeOnTheLink() throws IOException {
+        run.gatewayFault("hold", 1, false);
+        long request = run.checkout(6.994, refused()).getId();
         Report report = play(20, atS -> {
             outageUntil(9).accept(atS);
-            if (atS == 9) {
-                start(Work.HANDLER, nowNanos - 2_006_000_000L, 0);
+            if (atS == 9.1) {
+                start(Work.HANDLER, 6_994_000_000L, request);
             }
         });
         assertThat(Planted.broken(report)).containsExactly("no_expired_work");
         assertThat(Planted.evidence(report))
-                .contains("pricing-0 started a handler at 9.0000 s, 6.0 ms after the deadline");
+                .contains("pricing-0 started a handler at 9.1000 s, 106.0 ms after the deadline");
 
-        run.faults.set(0, new DrillLog.Fault("stall", "hold", List.of("gateway-0"), 5, 9.0, List.of(0), true));
+        run.delay(Delay.Cause.LINK, 6.995, 9);
+        assertThat(Planted.broken(run.check())).as("another write's time").containsExactly("no_expired_work");
+        run.delay(Delay.Cause.LINK, 6.994, 7.094);
+        assertThat(Planted.broken(run.check())).as("1 ms too little").containsExactly("no_expired_work");
+        run.delay(Delay.Cause.LINK, 6.994, 7.095);
+        assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
+    void aLinkThatCouldNotBeTimedExcusesOnlyAttemptsThatLeftDuringItsFault() throws IOException {
+        run.gatewayFault("drop", 1, true);
+        long before = run.checkout(4, refused()).getId();
+        long during = run.checkout(6, refused()).getId();
+        Report report = play(20, atS -> {
+            outageUntil(9).accept(atS);
+            if (atS == 9) {
+                start(Work.HANDLER, 4_000_000_000L, before);
+                start(Work.HANDLER, 6_000_000_000L, during);
+            }
+        });
+        assertThat(report.findings().get(3).measured())
+                .startsWith("1 late")
+                .endsWith("1 for time on the device's link");
+    }
+
+    @Test
+    void anAttemptIsAReplayOfItselfOnlyWhereInnerTiersResend() throws IOException {
+        order(1, charged(++orders).setReplayed(true));
+        assertThat(Planted.broken(play(20, outageUntil(9)))).containsExactly("right_answers");
+        run.policy = "naive";
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
     }
 

@@ -47,7 +47,7 @@ class LoadGeneratorTest {
         Workload workload = new Workload(7, DURATION, new Market(3, 100, 0, 0, 0), List.of(stream));
         Settings settings = new Settings(part, 1, HarnessClock.anchor(0), null, _ -> {});
         try (LoadGenerator generator =
-                LoadGenerator.open(new Target(List.of(gateways), new byte[32], 0, null), workload, settings)) {
+                LoadGenerator.open(new Target(List.of(gateways), new byte[32], 0, null, false), workload, settings)) {
             generator.run(Instant.now(), () -> false);
             generator.audit();
         }

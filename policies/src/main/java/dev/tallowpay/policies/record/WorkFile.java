@@ -20,23 +20,29 @@ import java.util.function.Consumer;
  * What one run of one node did, in a memory-mapped file: every count is in the page cache as soon as it is
  * made, so {@code kill -9} loses none and counting needs no system call. One thread writes.
  *
- * <p>The file is an array of longs: the first bucket's number, room for a few late starts, and then one
- * entry for each bucket and series that has a count (28 bits of bucket, 8 of series, 28 of count). The first
- * zero ends it.
+ * <p>The file is an array of longs: the first bucket's number, and then one entry for each bucket and series that
+ * has a count (28 bits of bucket, 8 of series, 28 of count). Late starts lie among them, each after a mark. The
+ * first zero ends it.
  */
 final class WorkFile {
     static final String SUFFIX = ".work";
 
-    private static final int SAMPLES_OF_EACH_KIND = 8;
-    private static final int SAMPLE_LONGS = 5;
-    private static final int FIRST_ENTRY = 1 + 2 * SAMPLES_OF_EACH_KIND * SAMPLE_LONGS;
+    private static final int PAUSED_STARTS_KEPT = 8;
+
+    /** The checker can excuse only a start that it sees. Any beyond these count as breaches. */
+    private static final int LATE_STARTS_KEPT = 200_000;
+
+    private static final long LATE_START_MARK = -1;
+    private static final int LATE_START_LONGS = 6;
+    private static final int FIRST_ENTRY = 1;
     private static final int INITIAL_LONGS = 1 << 15;
     private static final int COUNT_MASK = (1 << 28) - 1;
 
     private final Path path;
     private final long firstBucket;
     private final int[] entryOf = new int[Series.COUNT];
-    private final int[] samples = new int[2];
+    private int pausedStarts;
+    private int lateStarts;
     private LongBuffer longs;
     private int end = FIRST_ENTRY;
     private long bucket = -1;
@@ -59,19 +65,24 @@ final class WorkFile {
             longs.put(entry, longs.get(entry) + amount);
             return;
         }
-        if (end == longs.capacity()) {
-            longs = map(2 * end);
-        }
+        makeRoom(1);
         entryOf[series] = end;
         longs.put(end++, bucket << 36 | (long) series << 28 | amount);
     }
 
-    /** Keeps the first few of each kind, so that excused starts cannot crowd out the others. */
     void sample(Work work, long at, long serial, long lateNanos, long sinceCheckNanos, boolean inPause) {
-        int kind = inPause ? 1 : 0;
-        if (samples[kind] < SAMPLES_OF_EACH_KIND) {
-            int index = 1 + (kind * SAMPLES_OF_EACH_KIND + samples[kind]++) * SAMPLE_LONGS;
-            longs.put(index, new long[] {work.ordinal(), serial, lateNanos, sinceCheckNanos, at});
+        if (inPause ? pausedStarts++ < PAUSED_STARTS_KEPT : lateStarts++ < LATE_STARTS_KEPT) {
+            makeRoom(1 + LATE_START_LONGS);
+            // The mark goes in last, so that a kill leaves no half of an entry.
+            longs.put(end + 1, new long[] {work.ordinal(), at, serial, lateNanos, sinceCheckNanos, inPause ? 1 : 0});
+            longs.put(end, LATE_START_MARK);
+            end += 1 + LATE_START_LONGS;
+        }
+    }
+
+    private void makeRoom(int moreLongs) {
+        if (end + moreLongs > longs.capacity()) {
+            longs = map(2 * longs.capacity());
         }
     }
 
@@ -104,18 +115,18 @@ final class WorkFile {
         if (longs.capacity() < FIRST_ENTRY) {
             return; // The node was killed as it made the file.
         }
-        for (int sample = 0; sample < 2 * SAMPLES_OF_EACH_KIND; sample++) {
-            long[] fields = new long[SAMPLE_LONGS];
-            longs.get(1 + sample * SAMPLE_LONGS, fields);
-            if (fields[4] != 0) {
-                Work work = Work.values()[(int) fields[0]];
-                boolean inPause = sample >= SAMPLES_OF_EACH_KIND;
-                lateStarts.accept(
-                        new LateStart(nodeOf(file), work, fields[4], fields[1], fields[2], fields[3], inPause));
-            }
-        }
+        String node = nodeOf(file);
         for (int index = FIRST_ENTRY; index < longs.capacity() && longs.get(index) != 0; index++) {
             long entry = longs.get(index);
+            if (entry == LATE_START_MARK) {
+                long[] fields = new long[LATE_START_LONGS];
+                longs.get(index + 1, fields);
+                index += LATE_START_LONGS;
+                Work work = Work.values()[(int) fields[0]];
+                lateStarts.accept(
+                        new LateStart(node, work, fields[1], fields[2], fields[3], fields[4], fields[5] != 0));
+                continue;
+            }
             long bucketStart = (longs.get(0) + (entry >>> 36)) * WorkLog.BUCKET_NANOS;
             counts.add((int) (entry >>> 28) & 0xff, bucketStart, (int) entry & COUNT_MASK);
         }

@@ -22,6 +22,8 @@ import java.util.Map;
 public final class WorkLog {
     public static final long BUCKET_NANOS = 10_000_000;
 
+    private static final int LATE_STARTS_KEPT = 1_000_000;
+
     private final long start;
     private final int buckets;
     private final long[][][] counts = new long[Tier.values().length][Series.COUNT][];
@@ -57,7 +59,11 @@ public final class WorkLog {
         String node = WorkFile.nodeOf(file);
         Tier tier = Tier.valueOf(node.substring(0, node.indexOf('-')).toUpperCase(Locale.ROOT));
         Incarnation incarnation = new Incarnation(counts[tier.ordinal()]);
-        WorkFile.read(file, incarnation, samples::add);
+        WorkFile.read(file, incarnation, late -> {
+            if (samples.size() < LATE_STARTS_KEPT) {
+                samples.add(late);
+            }
+        });
         handledByNode.merge(node, incarnation.handled, Long::sum);
     }
 
@@ -117,11 +123,6 @@ public final class WorkLog {
         return sum;
     }
 
-    /** Starts after the deadline that nothing excuses. */
-    public long[] lateStarts() {
-        return sum(Series.LATE, Tier.values());
-    }
-
     /** The tier's concurrency limits for payments, summed over its nodes and routes: a level, not a count. */
     public long[] limits(Tier tier) {
         return sum(Series.LIMIT, tier);
@@ -147,7 +148,7 @@ public final class WorkLog {
         return totals[Series.PAUSES];
     }
 
-    /** The first few late starts of each process, excused or not, by time. */
+    /** Late starts by time: a few of those in pauses, and all the others up to a bound. */
     public List<LateStart> samples() {
         return List.copyOf(samples);
     }

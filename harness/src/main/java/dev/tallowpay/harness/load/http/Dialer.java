@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,26 @@ import org.jspecify.annotations.Nullable;
 public final class Dialer {
     private final @Nullable SslContext http1Tls;
     private final @Nullable SslContext http2Tls;
-    private final AtomicInteger open = new AtomicInteger();
-    private final AtomicInteger mostOpen = new AtomicInteger();
+    private final AtomicInteger open;
+    private final AtomicInteger mostOpen;
+    private final @Nullable Supplier<ChannelHandler> taps;
 
     /** Takes the PEM file that gateways are checked against; without one, the JDK's trust store is used. */
     public Dialer(boolean tls, @Nullable Path trustedCertificate) throws SSLException {
         http1Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_1_1) : null;
         http2Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_2) : null;
+        open = new AtomicInteger();
+        mostOpen = new AtomicInteger();
+        taps = null;
+    }
+
+    /** Dials and counts as another does, and puts a handler of its own next to each socket. */
+    public Dialer(Dialer other, Supplier<ChannelHandler> taps) {
+        http1Tls = other.http1Tls;
+        http2Tls = other.http2Tls;
+        open = other.open;
+        mostOpen = other.mostOpen;
+        this.taps = taps;
     }
 
     private static SslContext context(@Nullable Path trustedCertificate, String protocol) throws SSLException {
@@ -58,6 +72,9 @@ public final class Dialer {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (taps != null) {
+                            channel.pipeline().addLast(taps.get());
+                        }
                         if (tls != null) {
                             URI url = to.url();
                             channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), url.getPort()));

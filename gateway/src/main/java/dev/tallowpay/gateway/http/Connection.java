@@ -1,13 +1,13 @@
 package dev.tallowpay.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends ChannelInboundHandlerAdapter {
     /** Input that has waited this long may have filled the receive window. */
-    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** How long the calls in flight on a connection that is being shed have for their answers. */
-    private static final Duration LAST_ANSWERS = Duration.ofMillis(200);
+    static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Connections all;
     private final Channel channel;
@@ -31,9 +28,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean reading;
     private boolean lastBufferFull;
     private long readAt;
-    private boolean hadStale;
-    private boolean deaf;
-    private boolean pushedBack;
 
     private int inProgress;
     private long activeIn;
@@ -42,10 +36,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long wroteIn;
     boolean flushQueued;
 
-    Connection(Connections all, Channel channel) {
+    Connection(Connections all, Channel channel, long connectedAfter) {
         this.all = all;
         this.channel = channel;
-        this.age = new InputAge(all.horizon().nanos(), now());
+        this.age = new InputAge(connectedAfter, now());
         this.activeIn = all.sweep();
     }
 
@@ -61,19 +55,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             readAt = now();
             all.horizon().socketRead();
             age.beginRead(all.horizon().nanos());
-            hadStale &= stale();
-            if (stale() && !hadStale && all.staleBacklog().deep()) {
-                input.release();
-                all.drop(this, Connections.Drop.STALE_BACKLOG);
-                return;
-            }
         }
         lastBufferFull = !input.isWritable();
-        if (deaf || all.saturation().sheds(input.readableBytes(), lagNanos(), now())) {
-            input.release();
-            stopListening();
-            return;
-        }
         if (session != null) {
             session.onInput(input.readableBytes());
         }
@@ -100,6 +83,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         context.fireChannelInactive();
     }
 
+    /** Whether more input may follow in this turn. */
+    boolean reading() {
+        return reading;
+    }
+
     InputAge age() {
         return age;
     }
@@ -120,56 +108,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return tcp.unacked() > 0 ? LinkWatch.Delivery.IN_FLIGHT : LinkWatch.Delivery.ACKNOWLEDGED;
     }
 
-    /**
-     * Counts a new HTTP/2 request, and drops the connection if that shows a deep {@link StaleBacklog}.
-     *
-     * @return whether the connection is gone
-     */
-    boolean shedStaleBacklog() {
-        if (stale() && channel.isActive()) {
-            hadStale = true;
-            all.staleBacklog().countRequest();
-            if (all.staleBacklog().deep()) {
-                all.drop(this, Connections.Drop.STALE_BACKLOG);
-            }
-        }
-        return !channel.isActive();
-    }
-
-    /** Counts a new HTTP/1.1 request, unless it is old only because it was pipelined behind another. */
-    void countIfFirstStale() {
-        if (stale() && !hadStale) {
-            hadStale = true;
-            all.staleBacklog().countRequest();
-        }
-    }
-
-    /** How long input has waited for the loop, leaving out what it waited on the link or behind its own pipeline. */
-    private long lagNanos() {
-        return now() - (pushedBack ? all.horizon().nanos() : age.inSocketSince());
-    }
-
-    /** No GOAWAY: it would invite the caller to send everything again at once. */
-    private void stopListening() {
-        if (!deaf) {
-            deaf = true;
-            all.count(Connections.Drop.SATURATED);
-            all.loop().after(LAST_ANSWERS, this::abort);
-        }
-        if (idle()) {
-            abort();
-        }
-    }
-
-    private boolean stale() {
-        return StaleBacklog.isStale(readAt - age.arrivedAt());
-    }
-
     /** Pushes back on a caller who sends faster than it is served, or does not read. */
     void setReading(boolean on) {
         if (on != channel.config().isAutoRead()) {
             channel.config().setAutoRead(on);
-            pushedBack = true;
             if (on) {
                 age.leaveUnread(now());
             }
@@ -198,19 +140,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
         all.hold(bytes);
     }
 
-    /** The promise for an answer's last write, which leaves at the end of this turn. */
-    ChannelPromise promiseFor(Outbound answer) {
-        int bytes = answer.body().length;
+    /** Charges the caller for output that waits for it, and starts the clock on its reading. */
+    void owe(int bytes) {
         hold(bytes);
         if (unwritten++ == 0) {
             wroteIn = all.sweep();
         }
-        flushSoon();
-        return channel.newPromise().addListener(_ -> {
-            hold(-bytes);
-            unwritten--;
-            wroteIn = all.sweep();
-        });
+    }
+
+    void settle(int bytes) {
+        hold(-bytes);
+        unwritten--;
+        wroteIn = all.sweep();
+    }
+
+    /** The promise for a write of this many bytes. */
+    ChannelPromise promiseFor(int bytes) {
+        owe(bytes);
+        return channel.newPromise().addListener(_ -> settle(bytes));
     }
 
     void flushSoon() {
@@ -218,6 +165,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void flush() {
+        if (session != null) {
+            session.beforeFlush();
+        }
         channel.flush();
     }
 
@@ -256,6 +206,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             session.closeWhenAnswered();
         }
+    }
+
+    /** {@code from} is the session's place in the pipeline. */
+    void closeWhenWritten(ChannelHandlerContext from) {
+        from.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> from.close());
     }
 
     /** Closes the socket without waiting for any handler's goodbye. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.http2.HeaderEncoder;
 import dev.tallowpay.rpc.Loop;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
@@ -7,7 +8,6 @@ import io.netty.util.AsciiString;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -24,9 +24,7 @@ final class Connections {
     /** Why the server hung up. */
     enum Drop {
         IDLE,
-        SATURATED,
         SLOW_READER,
-        STALE_BACKLOG,
         TOO_MANY_CONNECTIONS,
         TOO_MUCH_HELD
     }
@@ -38,7 +36,7 @@ final class Connections {
     private final HttpLimits limits;
     private final RequestHandler handler;
     private final Horizon horizon;
-    private final Saturation saturation;
+    private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
     private final Gauge openGauge;
     private final Counter dropped;
@@ -48,7 +46,6 @@ final class Connections {
 
     private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
     private final Runnable flushAll = this::flushAll;
-    private final StaleBacklog staleBacklog = new StaleBacklog(this::sweep);
     private long sweep;
     private long heldBytes;
     private AsciiString date = formatDate();
@@ -60,8 +57,6 @@ final class Connections {
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
-        this.saturation = new Saturation(
-                limits.lateBytes(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, loop.nanos());
         this.openGauge = Gauge.builder()
                 .name("tallowpay_http_connections")
                 .help("Open connections from callers.")
@@ -78,7 +73,7 @@ final class Connections {
 
     /** Null if there is no room, in which case the channel is closed. */
     @Nullable
-    Connection add(Channel channel) {
+    Connection add(Channel channel, long connectedAfter) {
         if (open.size() >= limits.connections()) {
             Connection idlest = open.stream()
                     .limit(EVICTION_CANDIDATES)
@@ -92,7 +87,7 @@ final class Connections {
             }
             drop(idlest, Drop.TOO_MANY_CONNECTIONS);
         }
-        Connection connection = new Connection(this, channel);
+        Connection connection = new Connection(this, channel, connectedAfter);
         open.add(connection);
         openGauge.set(open.size());
         return connection;
@@ -114,18 +109,6 @@ final class Connections {
         count(cause);
         connection.abort();
         remove(connection);
-    }
-
-    /** Counts a connection that has just been accepted, and says whether to close it before any work is spent on it. */
-    boolean shedsAtAccept() {
-        if (!StaleBacklog.isStale(loop.nanos() - horizon.nanos())) {
-            return false;
-        }
-        staleBacklog.countConnection();
-        if (staleBacklog.deep()) {
-            count(Drop.STALE_BACKLOG);
-        }
-        return staleBacklog.deep();
     }
 
     void hold(long bytes) {
@@ -188,7 +171,7 @@ final class Connections {
         }
     }
 
-    void count(Drop cause) {
+    private void count(Drop cause) {
         dropped.labelValues(cause.name().toLowerCase(Locale.ROOT)).inc();
     }
 
@@ -212,12 +195,8 @@ final class Connections {
         return date;
     }
 
-    StaleBacklog staleBacklog() {
-        return staleBacklog;
-    }
-
-    Saturation saturation() {
-        return saturation;
+    HeaderEncoder headerEncoder() {
+        return headerEncoder;
     }
 
     Horizon horizon() {

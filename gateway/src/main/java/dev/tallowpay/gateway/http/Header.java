@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.http2.HeaderEncoder;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +34,20 @@ public enum Header {
     @SuppressWarnings("ImmutableEnumChecker")
     final AsciiString lowerCase;
 
+    @SuppressWarnings("ImmutableEnumChecker") // Its bytes are never changed.
+    final HeaderEncoder.Name http2;
+
     Header(String spelling) {
         this.spelling = AsciiString.cached(spelling);
         this.lowerCase = this.spelling.toLowerCase();
+        this.http2 = new HeaderEncoder.Name(lowerCase);
     }
 
     static @Nullable Header inRequests(CharSequence name) {
         for (int i = 0; i < IN_REQUESTS; i++) {
-            if (ALL[i].lowerCase.contentEqualsIgnoreCase(name)) {
+            AsciiString known = ALL[i].lowerCase;
+            // Comparing whole words is much quicker, and HTTP/2 has only lower case.
+            if (known.length() == name.length() && (known.equals(name) || known.contentEqualsIgnoreCase(name))) {
                 return ALL[i];
             }
         }

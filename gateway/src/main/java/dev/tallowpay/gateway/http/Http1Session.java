@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -131,7 +132,6 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         receiving = new Received(head, request);
         receivingSince = Math.min(receivingSince, connection.all().sweep());
         owesContinue = HttpUtil.is100ContinueExpected(head);
-        connection.countIfFirstStale();
         connection.requestBegan();
         connection.hold(request.heldBytes());
     }
@@ -143,10 +143,10 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         // After a defect there is no telling where the next request begins.
         sawLastRequest = received.request().defect() != null || !HttpUtil.isKeepAlive(received.head());
         boolean alone = !handling && waiting.isEmpty() && !sawLastRequest && !closeAnnounced;
-        Http2Session upgraded = alone ? Http2Upgrade.accept(context(), codec, received.head(), connection) : null;
-        if (upgraded != null) {
+        Http2Settings upgrade = alone ? Http2Upgrade.askedBy(context(), received.head()) : null;
+        if (upgrade != null) {
             release(received);
-            upgraded.serveUpgradeRequest(received.request());
+            Http2Upgrade.accept(context(), codec, connection).serveUpgradeRequest(upgrade, received.request());
             return;
         }
         waiting.add(received);
@@ -182,7 +182,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             }
         }
         response.headers().addInt("Content-Length", answer.body().length);
-        ChannelPromise written = connection.promiseFor(answer);
+        ChannelPromise written = connection.promiseFor(answer.body().length);
         if (waiting.isEmpty() && receiving == null && (sawLastRequest || closeAnnounced)) {
             sawLastRequest = true;
             sentLastAnswer = true;
@@ -192,6 +192,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             response.headers().add("Connection", HttpHeaderValues.KEEP_ALIVE);
         }
         context().write(response, written);
+        connection.flushSoon();
         release(received);
         handling = false;
         advance();
@@ -237,9 +238,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         closeAnnounced = true;
         closeWhenAnswered = true;
         if (connection.inProgress() == 0) {
-            context()
-                    .writeAndFlush(Unpooled.EMPTY_BUFFER)
-                    .addListener(_ -> context().close());
+            connection.closeWhenWritten(context());
         }
     }
 

@@ -1,71 +1,77 @@
 package dev.tallowpay.gateway.http;
 
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.http.Inbound.Defect;
+import dev.tallowpay.gateway.http2.FrameReader;
+import dev.tallowpay.gateway.http2.Frames;
+import dev.tallowpay.gateway.http2.HeaderDecoder;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
-import io.netty.util.AsciiString;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
-/** HTTP/2, straight from frames to requests. */
-final class Http2Session extends Http2EventAdapter implements Session {
-    /** Wide enough that a caller's bodies wait in our socket, where we know their age, and not in the caller. */
+/** The server's side of HTTP/2 (RFC 9113), straight from frames to requests. */
+final class Http2Session extends ChannelInboundHandlerAdapter implements Session, FrameReader.Listener {
+    /**
+     * Wide enough that a caller's bodies wait in our socket, where we know their age, and not in the caller. A stream's
+     * own window starts out larger than any body that we take, and is never widened.
+     */
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
     private static final long CLOSE_PING = 0;
     private static final long WATCH_PING = -1;
 
-    /** A request whose body has not all come. */
-    private record Receiving(Inbound request, long sinceSweep) {}
-
     private final Connection connection;
-    private final Http2Codec codec;
+    private final Http2Input input;
+    private final HeaderDecoder headers = new HeaderDecoder();
     private final LinkWatch link;
-    private final PropertyKey receivingKey;
+    private final Map<Integer, Http2Stream> streams = new HashMap<>();
+    private @Nullable ChannelHandlerContext context;
+    private @Nullable Http2Output output;
     private int lastStreamId;
-    private int receiving;
-    private boolean windowOpened;
+    private int windowUsedBytes;
     private boolean closeAnnounced;
     private boolean closing;
+    private boolean failed;
     private long backlogPing;
     private long backlogPingAt;
 
     Http2Session(Connection connection) {
         this.connection = connection;
-        this.codec = Http2Codec.of(this, connection.all().limits().streams());
+        this.input = new Http2Input(connection);
         this.link = new LinkWatch(connection.all().loop(), () -> ping(WATCH_PING), connection::delivery);
-        this.receivingKey = codec.connection().newKey();
-        codec.connection().addListener(this);
     }
 
-    Http2Codec codec() {
-        return codec;
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+        context = added;
+        output = new Http2Output(connection, added, this::onAnswerSent);
+        Http2Settings ours = new Http2Settings()
+                .maxConcurrentStreams(connection.all().limits().streams())
+                .maxHeaderListSize(FrameReader.MAX_HEADER_BLOCK_BYTES);
+        Frames.settings(output().frames(), ours);
+        Frames.windowUpdate(output().frames(), CONNECTION_WINDOW_BYTES);
     }
 
     /** The HTTP/1.1 request that asked for this session is answered on its first stream. */
-    void serveUpgradeRequest(Inbound request) {
-        connection.requestBegan();
-        serve(codec.connection().stream(Http2CodecUtil.HTTP_UPGRADE_STREAM_ID), request);
+    void serveUpgradeRequest(Http2Settings settings, Inbound request) {
+        apply(settings);
+        lastStreamId = Http2CodecUtil.HTTP_UPGRADE_STREAM_ID;
+        Http2Stream stream = open(lastStreamId);
+        stream.requestEnded = true;
+        serve(stream, request);
     }
 
     /**
@@ -85,182 +91,226 @@ final class Http2Session extends Http2EventAdapter implements Session {
     }
 
     @Override
-    public void onPingAckRead(ChannelHandlerContext context, long data) {
-        if (data == CLOSE_PING && closeAnnounced) {
+    public void channelRead(ChannelHandlerContext unused, Object bytes) {
+        input.add(context().alloc(), (ByteBuf) bytes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext unused) {
+        if (failed) {
+            input.discard();
+        } else if (!connection.reading()) {
+            try {
+                input.decode(this);
+                output().sendWhatNowFits();
+            } catch (Http2Exception broken) {
+                failed = true;
+                Frames.goAway(output().frames(), lastStreamId, broken.error());
+                connection.flush();
+                connection.abort();
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext unused) {
+        input.discard();
+        List.copyOf(streams.values()).forEach(this::close);
+    }
+
+    @Override
+    public void onHeaders(int id, byte[] block, boolean last) throws Http2Exception {
+        if (id % 2 == 0) {
+            throw connectionError(Http2Error.PROTOCOL_ERROR, "a caller's streams have odd numbers");
+        }
+        if (id <= lastStreamId) {
+            headers.skip(block);
+            onTrailers(streams.get(id), last);
+            return;
+        }
+        lastStreamId = id;
+        link.onRequest();
+        // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
+        int busy = Math.max(connection.inProgress(), streams.size());
+        if (closing || input.cancels(id)) {
+            headers.skip(block);
+        } else if (busy >= connection.all().limits().streams()) {
+            headers.skip(block);
+            Frames.reset(output().frames(), id, Http2Error.REFUSED_STREAM);
+        } else {
+            Http2Head head = new Http2Head(connection.age().arrivedAt());
+            headers.decode(block, head);
+            begin(open(id), head, last);
+        }
+    }
+
+    private Http2Stream open(int id) {
+        Http2Stream stream = new Http2Stream(id);
+        streams.put(id, stream);
+        connection.requestBegan();
+        return stream;
+    }
+
+    private void begin(Http2Stream stream, Http2Head head, boolean last) {
+        Inbound request = head.finish();
+        stream.receiving = request;
+        stream.receivingSinceSweep = connection.all().sweep();
+        stream.declaredBodyBytes = head.declaredBodyBytes();
+        connection.hold(request.heldBytes());
+        if (head.expectsContinue() && !last && request.defect() == null) {
+            output().proceed(stream);
+        }
+        advance(stream, last);
+    }
+
+    private void onTrailers(@Nullable Http2Stream stream, boolean last) {
+        if (stream != null && (stream.requestEnded || !last)) {
+            reset(stream, Http2Error.PROTOCOL_ERROR);
+        } else if (stream != null) {
+            advance(stream, true);
+        }
+    }
+
+    @Override
+    public void onData(int id, ByteBuf data, int windowBytes, boolean last) throws Http2Exception {
+        windowUsedBytes += windowBytes;
+        if (windowUsedBytes > CONNECTION_WINDOW_BYTES / 2) {
+            Frames.windowUpdate(output().frames(), windowUsedBytes);
+            windowUsedBytes = 0;
+        }
+        Http2Stream stream = find(id);
+        if (stream != null && stream.requestEnded) {
+            reset(stream, Http2Error.STREAM_CLOSED);
+        } else if (stream != null) {
+            Inbound request = stream.receiving;
+            if (request != null) {
+                int before = request.heldBytes();
+                request.addContent(data);
+                connection.hold(request.heldBytes() - before);
+            }
+            advance(stream, last);
+        }
+    }
+
+    /** Serves the request once it has ended, or is known to be no good. */
+    private void advance(Http2Stream stream, boolean last) {
+        stream.requestEnded = last;
+        Inbound request = stream.receiving;
+        if (request != null && (last || request.defect() != null)) {
+            stopReceiving(stream, request);
+            if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
+                    && stream.declaredBodyBytes != request.body().length) {
+                request.spoil(Defect.MALFORMED);
+            }
+            serve(stream, request);
+        }
+    }
+
+    private void stopReceiving(Http2Stream stream, Inbound request) {
+        stream.receiving = null;
+        connection.hold(-request.heldBytes());
+    }
+
+    private void serve(Http2Stream stream, Inbound request) {
+        boolean headOnly = request.methodIs(HttpMethod.HEAD.asciiName());
+        connection.handle(request, answer -> {
+            connection.requestEnded();
+            if (!stream.closed) {
+                output().answer(stream, answer, headOnly);
+            }
+        });
+    }
+
+    private void onAnswerSent(Http2Stream stream) {
+        if (stream.requestEnded) {
+            close(stream);
+        } else {
+            reset(stream, Http2Error.NO_ERROR);
+        }
+    }
+
+    private void reset(Http2Stream stream, Http2Error error) {
+        Frames.reset(output().frames(), stream.id, error);
+        close(stream);
+    }
+
+    private void close(Http2Stream stream) {
+        stream.closed = true;
+        streams.remove(stream.id);
+        output().forget(stream);
+        Inbound unfinished = stream.receiving;
+        if (unfinished != null) {
+            stopReceiving(stream, unfinished);
+            connection.requestEnded();
+        }
+        if (closing) {
+            connection.flushSoon();
+        }
+    }
+
+    /** Null if the stream has been closed: frames that were on their way by then are ignored. */
+    private @Nullable Http2Stream find(int id) throws Http2Exception {
+        if (id > lastStreamId || id % 2 == 0) {
+            throw connectionError(Http2Error.PROTOCOL_ERROR, "stream %d has not been opened", id);
+        }
+        return streams.get(id);
+    }
+
+    @Override
+    public void onReset(int id) throws Http2Exception {
+        Http2Stream stream = find(id);
+        if (stream != null) {
+            close(stream);
+        }
+    }
+
+    @Override
+    public void onWindowUpdate(int id, int bytes) throws Http2Exception {
+        Http2Stream stream = id == 0 ? null : find(id);
+        if (id == 0) {
+            output().widenConnection(bytes);
+        } else if (stream != null) {
+            output().widen(stream, bytes);
+        }
+    }
+
+    @Override
+    public void onSettings(Http2Settings settings) {
+        apply(settings);
+        Frames.settingsAck(output().frames());
+    }
+
+    /** We never push, index a header, or send more than the least that a caller must take in a frame. */
+    private void apply(Http2Settings settings) {
+        Integer window = settings.initialWindowSize();
+        if (window != null) {
+            output().setInitialStreamWindow(window);
+        }
+    }
+
+    @Override
+    public void onPing(long data, boolean ack) {
+        if (!ack) {
+            Frames.ping(output().frames(), true, data);
+        } else if (data == CLOSE_PING && closeAnnounced) {
             closeWhenAnswered();
         } else if (data == backlogPing && connection.age().pinned()) {
             connection.age().unpin(backlogPingAt);
         }
     }
 
+    /** It speaks of the streams that we opened, and we open none. */
     @Override
-    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
-        if (!windowOpened) {
-            windowOpened = true;
-            codec.decoder()
-                    .flowController()
-                    .incrementWindowSize(codec.connection().connectionStream(), CONNECTION_WINDOW_BYTES);
-        }
-    }
-
-    @Override
-    public void onHeadersRead(
-            ChannelHandlerContext context,
-            int streamId,
-            Http2Headers headers,
-            int dependency,
-            short weight,
-            boolean exclusive,
-            int padding,
-            boolean endOfStream)
-            throws Http2Exception {
-        Http2Stream stream = codec.connection().stream(streamId);
-        // Trailers. Netty's isTrailersReceived cannot tell: it is also true of a request without a body.
-        if (streamId <= lastStreamId) {
-            if (stream.getProperty(receivingKey) != null) {
-                serve(stream, stopReceiving(stream));
-            }
-            return;
-        }
-        lastStreamId = streamId;
-        link.onRequest();
-        if (connection.shedStaleBacklog()) {
-            return;
-        }
-        if (connection.inProgress() >= connection.all().limits().streams()) {
-            throw Http2Exception.streamError(streamId, Http2Error.REFUSED_STREAM, "too many requests in progress");
-        }
-        Inbound request = inbound(headers);
-        connection.requestBegan();
-        if (endOfStream || request.defect() != null) {
-            serve(stream, request);
-            return;
-        }
-        stream.setProperty(receivingKey, new Receiving(request, connection.all().sweep()));
-        receiving++;
-        connection.hold(request.heldBytes());
-        if (headers.contains(HttpHeaderNames.EXPECT, "100-continue", true)) {
-            Http2Headers proceed = ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.CONTINUE.codeAsText());
-            codec.encoder().writeHeaders(context, streamId, proceed, 0, false, context.newPromise());
-        }
-    }
-
-    private Inbound inbound(Http2Headers headers) {
-        CharSequence method = headers.method();
-        CharSequence path = headers.path();
-        Inbound request = new Inbound(
-                method == null ? "" : method,
-                path == null ? "" : path,
-                connection.age().arrivedAt());
-        if (method == null || path == null) {
-            request.spoil(Defect.MALFORMED);
-        }
-        for (Map.Entry<CharSequence, CharSequence> header : headers) {
-            request.addHeader(header.getKey(), header.getValue());
-        }
-        return request;
-    }
-
-    @Override
-    public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
-        Http2Stream stream = codec.connection().stream(streamId);
-        Receiving partial = stream.getProperty(receivingKey);
-        if (partial != null) {
-            Inbound request = partial.request();
-            int before = request.heldBytes();
-            request.addContent(data);
-            connection.hold(request.heldBytes() - before);
-            if (endOfStream || request.defect() != null) {
-                serve(stream, stopReceiving(stream));
-            }
-        }
-        return data.readableBytes() + padding;
-    }
-
-    @Override
-    public void onStreamClosed(Http2Stream stream) {
-        if (stream.getProperty(receivingKey) != null) {
-            stopReceiving(stream);
-            connection.requestEnded();
-        }
-    }
-
-    private Inbound stopReceiving(Http2Stream stream) {
-        Receiving partial = requireNonNull(stream.removeProperty(receivingKey));
-        receiving--;
-        connection.hold(-partial.request().heldBytes());
-        return partial.request();
-    }
-
-    private void serve(Http2Stream stream, Inbound request) {
-        boolean headOnly = request.methodIs(HttpMethod.HEAD.asciiName());
-        boolean whole = request.defect() == null;
-        connection.handle(request, answer -> {
-            connection.requestEnded();
-            if (stream.state().localSideOpen() && !stream.isResetSent()) {
-                respond(stream, answer, headOnly, whole);
-            }
-        });
-    }
-
-    private void respond(Http2Stream stream, Outbound answer, boolean headOnly, boolean whole) {
-        ChannelHandlerContext context = codec.context();
-        ChannelPromise written = connection.promiseFor(answer);
-        if (!whole) {
-            written.addListener(_ -> stopSender(stream));
-        }
-        if (headOnly) {
-            codec.encoder().writeHeaders(context, stream.id(), headersOf(answer), 0, true, written);
-        } else {
-            codec.encoder().writeHeaders(context, stream.id(), headersOf(answer), 0, false, context.newPromise());
-            codec.encoder().writeData(context, stream.id(), Unpooled.wrappedBuffer(answer.body()), 0, true, written);
-        }
-    }
-
-    /** Frees the stream of a request that was answered before it had all come. */
-    private void stopSender(Http2Stream stream) {
-        if (stream.state().remoteSideOpen()) {
-            ChannelHandlerContext context = codec.context();
-            codec.resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), context.newPromise());
-            connection.flushSoon();
-        }
-    }
-
-    private static Http2Headers headersOf(Outbound answer) {
-        AsciiString[] pairs = new AsciiString[2 * Header.ALL.length];
-        int length = 0;
-        for (Header header : Header.ALL) {
-            CharSequence value = answer.header(header);
-            if (value != null) {
-                pairs[length++] = header.lowerCase;
-                pairs[length++] = AsciiString.of(value);
-            }
-        }
-        AsciiString status = HttpResponseStatus.valueOf(answer.status()).codeAsText();
-        return ReadOnlyHttp2Headers.serverHeaders(false, status, Arrays.copyOf(pairs, length));
-    }
+    public void onGoAway(int lastStream) {}
 
     @Override
     public void abandonRequestsFrom(long sweep) {
-        if (receiving == 0) {
-            return;
-        }
-        List<Http2Stream> slow = new ArrayList<>();
-        try {
-            codec.connection().forEachActiveStream(stream -> {
-                Receiving partial = stream.getProperty(receivingKey);
-                if (partial != null && partial.sinceSweep() <= sweep) {
-                    slow.add(stream);
-                }
-                return true;
-            });
-        } catch (Http2Exception e) {
-            throw new IllegalStateException("the visitor throws nothing", e);
-        }
-        for (Http2Stream stream : slow) {
-            Inbound request = stopReceiving(stream);
-            request.spoil(Defect.TOO_SLOW);
-            serve(stream, request);
+        for (Http2Stream stream : List.copyOf(streams.values())) {
+            Inbound slow = stream.receiving;
+            if (slow != null && stream.receivingSinceSweep <= sweep) {
+                slow.spoil(Defect.TOO_SLOW);
+                advance(stream, false);
+            }
         }
     }
 
@@ -269,7 +319,7 @@ final class Http2Session extends Http2EventAdapter implements Session {
     public void announceClose() {
         if (!closeAnnounced && !closing) {
             closeAnnounced = true;
-            goAway(Integer.MAX_VALUE);
+            Frames.goAway(output().frames(), Integer.MAX_VALUE, Http2Error.NO_ERROR);
             ping(CLOSE_PING);
         }
     }
@@ -278,19 +328,27 @@ final class Http2Session extends Http2EventAdapter implements Session {
     public void closeWhenAnswered() {
         if (!closing) {
             closing = true;
-            goAway(codec.connection().remote().lastStreamCreated());
-            codec.context().channel().close();
+            Frames.goAway(output().frames(), lastStreamId, Http2Error.NO_ERROR);
         }
     }
 
-    private void goAway(int lastServed) {
-        ChannelHandlerContext context = codec.context();
-        codec.goAway(context, lastServed, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, context.newPromise());
-        connection.flushSoon();
+    @Override
+    public void beforeFlush() {
+        output().write();
+        if (closing && streams.isEmpty()) {
+            connection.closeWhenWritten(context());
+        }
     }
 
     private void ping(long data) {
-        codec.encoder().writePing(codec.context(), false, data, codec.context().newPromise());
-        connection.flushSoon();
+        Frames.ping(output().frames(), false, data);
+    }
+
+    private Http2Output output() {
+        return requireNonNull(output);
+    }
+
+    private ChannelHandlerContext context() {
+        return requireNonNull(context);
     }
 }

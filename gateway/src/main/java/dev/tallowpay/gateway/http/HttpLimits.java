@@ -13,35 +13,25 @@ import java.time.Duration;
  *     connection that holds most is dropped
  * @param idle how long a connection may stay open with nothing in progress
  * @param slow how long a caller may take to send one request, or leave answers unread
- * @param lateBytes input that is read however far behind the gateway is; past that, it may shed connections
  */
-public record HttpLimits(int connections, int streams, long heldBytes, Duration idle, Duration slow, long lateBytes) {
+public record HttpLimits(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
     public static final int BODY_BYTES = 32 * 1024;
     public static final int HEADER_BYTES = 8 * 1024;
 
     /** Requests waiting their turn on one HTTP/1.1 connection. Later ones wait in the socket. */
     static final int PIPELINE = 64;
 
-    /** Requests, and new connections, that are still served after they have waited through a long pause. */
-    static final int STALE_BACKLOG = 64;
-
     static final int MAX_CONNECTIONS = 65_536;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection takes about 5 KiB of it. */
+    /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection may keep 12 KiB of it. */
     public static final HttpLimits DEFAULT = new HttpLimits(
             (int) Math.min(Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)), openFileLimit() / 2),
             4_096,
             Math.min(64 << 20, HEAP_BYTES / 6),
             Duration.ofSeconds(120),
-            Duration.ofSeconds(10),
-            256 * 1024);
-
-    /** The same limits, for a server that reads all its input however long that takes. */
-    public HttpLimits neverShedding() {
-        return new HttpLimits(connections, streams, heldBytes, idle, slow, Long.MAX_VALUE);
-    }
+            Duration.ofSeconds(10));
 
     /** Callers get half of it, so that the node can still accept, evict and dial. */
     private static long openFileLimit() {

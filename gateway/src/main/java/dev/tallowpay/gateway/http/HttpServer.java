@@ -12,6 +12,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -24,7 +25,10 @@ public final class HttpServer {
     /** For requests that were already on their way when we announced the close. */
     private static final Duration GRACE = Duration.ofSeconds(1);
 
+    private static final AttributeKey<Long> CONNECTED_AFTER = AttributeKey.valueOf(HttpServer.class, "connectedAfter");
+
     private final Loop loop;
+    private final Latecomers latecomers;
     private final Connections connections;
     private final @Nullable SslContext tls;
     private @Nullable Channel listener;
@@ -36,6 +40,7 @@ public final class HttpServer {
             RequestHandler handler,
             PrometheusRegistry metrics) {
         this.loop = loop;
+        this.latecomers = new Latecomers(loop);
         this.tls = tls;
         this.connections = new Connections(loop, limits, handler, metrics);
     }
@@ -56,12 +61,7 @@ public final class HttpServer {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
-                        if (connections.shedsAtAccept()) {
-                            // The only way to close a channel that no loop has registered.
-                            ((Channel) accepted).unsafe().closeForcibly();
-                        } else {
-                            context.fireChannelRead(accepted);
-                        }
+                        onAccepted(context, (Channel) accepted);
                     }
                 })
                 .childOption(ChannelOption.TCP_NODELAY, true)
@@ -77,8 +77,18 @@ public final class HttpServer {
         return bound;
     }
 
+    private void onAccepted(ChannelHandlerContext listening, Channel channel) {
+        long horizon = connections.horizon().nanos();
+        channel.attr(CONNECTED_AFTER).set(horizon);
+        if (loop.nanos() - horizon > Connection.PAUSE_NANOS && latecomers.size() < BACKLOG) {
+            latecomers.add(() -> listening.fireChannelRead(channel));
+        } else {
+            listening.fireChannelRead(channel);
+        }
+    }
+
     private void accept(Channel channel) {
-        Connection connection = connections.add(channel);
+        Connection connection = connections.add(channel, channel.attr(CONNECTED_AFTER).get());
         if (connection == null) {
             return;
         }
@@ -102,6 +112,7 @@ public final class HttpServer {
      * @param longestAnswer the most time that the handler can take
      */
     public void drain(Duration longestAnswer, Runnable stopped) {
+        latecomers.takeUpAll();
         if (listener != null) {
             listener.close();
         }

@@ -36,7 +36,8 @@ public final class Inbound {
         this.arrivedAt = arrivedAt;
     }
 
-    public void addHeader(CharSequence name, CharSequence value) {
+    /** Returns whether it is a header that the API reads. */
+    public boolean addHeader(CharSequence name, CharSequence value) {
         headerBytes += name.length() + value.length();
         if (headerBytes > HttpLimits.HEADER_BYTES) {
             spoil(Defect.HEADERS_TOO_LARGE);
@@ -48,6 +49,7 @@ public final class Inbound {
             }
             headers[header.ordinal()] = value;
         }
+        return header != null;
     }
 
     public void addContent(ByteBuf content) {

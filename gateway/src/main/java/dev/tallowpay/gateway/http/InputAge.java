@@ -53,11 +53,6 @@ final class InputAge {
         return pinned;
     }
 
-    /** Ignores a pin, which speaks of the sender's side. */
-    long inSocketSince() {
-        return arrivedAt;
-    }
-
     long arrivedAt() {
         return pinned ? pinnedAt : arrivedAt;
     }

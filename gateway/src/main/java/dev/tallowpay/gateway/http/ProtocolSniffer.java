@@ -26,7 +26,7 @@ final class ProtocolSniffer extends ByteToMessageDecoder {
             session = http1;
         } else if (known == preface.readableBytes()) {
             Http2Session http2 = new Http2Session(connection);
-            context.pipeline().addAfter(context.name(), null, http2.codec());
+            context.pipeline().addAfter(context.name(), null, http2);
             session = http2;
         } else {
             return;

@@ -5,6 +5,9 @@ interface Session {
     /** Bytes have come from the socket, and are about to be decoded. */
     void onInput(int bytes);
 
+    /** The last chance to write what has gathered in this turn. */
+    default void beforeFlush() {}
+
     /** Gives up on requests that began in or before this sweep and are still incomplete. */
     void abandonRequestsFrom(long sweep);
 

@@ -42,8 +42,7 @@ final class Script {
         ByteBuf out = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
         frame(out, Http2FrameTypes.SETTINGS, 0, 0, Unpooled.EMPTY_BUFFER);
         var hpack = new DefaultHttp2HeadersEncoder();
-        for (int i = 0; i < lines.size(); i++) {
-            int stream = 2 * i + 1;
+        for (int i = 0, stream = 1; i < lines.size(); i++, stream += 2) {
             Line line = lines.get(i);
             boolean bodyless = line.body().isEmpty();
             int flags = Http2Flags.END_HEADERS | (bodyless ? Http2Flags.END_STREAM : 0);
@@ -53,6 +52,9 @@ final class Script {
                 frame(out, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream, body);
             }
             if (i % CANCEL_EVERY == 0) {
+                // One more, which its caller gives up before it is whole.
+                stream += 2;
+                frame(out, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream, headerBlock(hpack, stream, line));
                 frame(out, Http2FrameTypes.RST_STREAM, 0, stream, Unpooled.copyInt((int) Http2Error.CANCEL.code()));
             }
         }

@@ -53,7 +53,7 @@ final class Stage implements AutoCloseable {
             pricing.advertise(Standing.SERVING);
         });
         gateway = start(Tier.GATEWAY, pricing.address(), secret);
-        var settings = new GatewaySettings(ANY_PORT, secret, null, HttpLimits.DEFAULT.neverShedding());
+        var settings = new GatewaySettings(ANY_PORT, secret, null, HttpLimits.DEFAULT);
         role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
                 .join();
     }

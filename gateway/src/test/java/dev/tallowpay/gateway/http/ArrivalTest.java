@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
@@ -29,13 +30,10 @@ class ArrivalTest {
     private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
 
     @AutoClose
-    private final TestGateway gateway = new TestGateway(
-            (attempt, done) -> {
-                arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
-                done.accept(TestGateway.receipt(attempt));
-            },
-            HttpLimits.DEFAULT.neverShedding(),
-            null);
+    private final TestGateway gateway = new TestGateway((attempt, done) -> {
+        arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
+        done.accept(TestGateway.receipt(attempt));
+    });
 
     private Wire warm(Protocol protocol, Socket socket) throws IOException {
         Wire wire = protocol.over(socket);
@@ -158,32 +156,23 @@ class ArrivalTest {
         }
     }
 
-    @Test
-    void aShallowBacklogOfExpiredRequestsIsAnswered() throws Exception {
-        try (Wire wire = warm(Protocol.HTTP_2, gateway.socket())) {
-            Runnable thaw = gateway.freeze();
-            for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
-                wire.send(Call.checkout("k" + i));
-            }
-            Thread.sleep(2_100);
-            thaw.run();
-
-            for (int i = 0; i < HttpLimits.STALE_BACKLOG; i++) {
-                assertThat(wire.read().status()).isEqualTo(201);
-            }
-        }
-    }
-
     @ParameterizedTest
-    @CsvSource({"HTTP_2,20,64,false", "HTTP_1,200,1,false", "HTTP_1,200,1,true", "HTTP_2,200,1,true"})
-    void aDeepBacklogIsDroppedUnreadHoweverItIsSpreadAndTheNextCallerIsServed(
+    @CsvSource({
+        "HTTP_2,1,64,true",
+        "HTTP_2,20,64,false",
+        "HTTP_1,200,1,false",
+        "HTTP_1,200,1,true",
+        "HTTP_2,200,1,false",
+        "HTTP_2,200,1,true"
+    })
+    void everyCallerWhoStillWaitsIsAnsweredHoweverTheBacklogIsSpread(
             Protocol protocol, int connections, int requestsEach, boolean connectedBefore) throws Exception {
         List<Wire> crowd = new ArrayList<>();
         while (connectedBefore && crowd.size() < connections) {
             crowd.add(warm(protocol, gateway.socket()));
         }
-        arrivals.clear();
         Runnable thaw = gateway.freeze();
+        long frozenAt = System.nanoTime();
         while (crowd.size() < connections) {
             crowd.add(protocol.over(gateway.socket()));
         }
@@ -192,35 +181,31 @@ class ArrivalTest {
         }
         Thread.sleep(2_100);
         thaw.run();
-        letTurnsPass();
-        letTurnsPass();
 
-        try (Wire next = protocol.over(gateway.socket())) {
-            assertThat(next.call(Call.checkout("next")).status()).isEqualTo(201);
-        }
-        assertThat(arrivals.keySet())
-                .filteredOn(key -> key.startsWith("k"))
-                .hasSizeLessThanOrEqualTo(HttpLimits.STALE_BACKLOG + 1);
         for (Wire wire : crowd) {
-            wire.close();
+            try (wire) {
+                for (int i = 0; i < requestsEach; i++) {
+                    assertThat(wire.read().status()).isEqualTo(201);
+                }
+            }
         }
+        assertThat(arrivals.values()).hasSize(connections * requestsEach).allMatch(at -> at <= frozenAt);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aFewCallersWhoConnectedDuringALongPauseAreAnswered(Protocol protocol) throws Exception {
+    @Test
+    void aRequestThatWasCancelledWhileItWaitedIsNotEvenDecoded() throws Exception {
         Runnable thaw = gateway.freeze();
-        List<Wire> few = new ArrayList<>();
-        while (few.size() < HttpLimits.STALE_BACKLOG) {
-            few.add(protocol.over(gateway.socket()));
-            few.getLast().send(Call.checkout("k" + few.size()));
-        }
-        Thread.sleep(2_100);
-        thaw.run();
+        try (Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
+            for (int i = 0; i < 100; i++) {
+                wire.send(Call.checkout("gone" + i));
+                wire.cancelLast();
+            }
+            wire.send(Call.checkout("lone"));
+            Thread.sleep(FREEZE_MILLIS);
+            thaw.run();
 
-        for (Wire wire : few) {
             assertThat(wire.read().status()).isEqualTo(201);
-            wire.close();
+            assertThat(arrivals).containsOnlyKeys("lone");
         }
     }
 

@@ -30,7 +30,7 @@ class LimitsTest {
     private TestGateway gateway(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
         return new TestGateway(
                 edge,
-                new HttpLimits(connections, streams, heldBytes, idle, slow, HttpLimits.DEFAULT.lateBytes()),
+                new HttpLimits(connections, streams, heldBytes, idle, slow),
                 null);
     }
 
@@ -146,6 +146,7 @@ class LimitsTest {
                 Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
             for (int i = 0; i < 10; i++) {
                 wire.send(Call.checkout("k" + i));
+                wire.awaitRead();
                 wire.cancelLast();
             }
             wire.socket.shutdownOutput();

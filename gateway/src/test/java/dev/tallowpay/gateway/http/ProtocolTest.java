@@ -128,6 +128,7 @@ class ProtocolTest {
         try (Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
             for (int i = 0; i < 1_000; i++) {
                 wire.send(Call.checkout("k" + i));
+                wire.awaitRead();
                 wire.cancelLast();
             }
             wire.send(Call.checkout("kept"));

@@ -27,6 +27,8 @@ import java.util.Map;
 
 /** HTTP/2 by prior knowledge. It opens its own windows wide, and ignores the server's. */
 public final class Http2Wire extends Wire {
+    public record Frame(byte type, int flags, int stream, ByteBuffer payload) {}
+
     private static final int MAX_FRAME_BYTES = 16_384;
 
     /** The last stream id of each GOAWAY, and the error code of each RST_STREAM, read so far. */
@@ -85,23 +87,36 @@ public final class Http2Wire extends Wire {
         write(frame(Http2FrameTypes.RST_STREAM, 0, lastStream, int32(8)));
     }
 
+    /** Waits until the server has read all that was sent. No answer may be on its way. */
+    public void awaitRead() throws IOException {
+        write(frame(Http2FrameTypes.PING, 0, 0, new byte[Long.BYTES]));
+        Frame frame;
+        do {
+            frame = readFrame();
+        } while (frame.type() != Http2FrameTypes.PING || (frame.flags() & Http2Flags.ACK) == 0);
+    }
+
     /** The next answer to end, on whichever stream. */
     @Override
     public Answer read() throws IOException {
         while (true) {
-            int lengthAndType = in.readInt();
-            int flags = in.readUnsignedByte();
-            int stream = in.readInt();
-            byte[] payload = new byte[lengthAndType >>> 8];
-            in.readFully(payload);
-            byte type = (byte) lengthAndType;
-            onFrame(type, flags, stream, payload);
-            if (type <= Http2FrameTypes.HEADERS && (flags & Http2Flags.END_STREAM) != 0) {
-                Map<String, String> head = requireNonNull(headers.remove(stream));
-                String body = requireNonNull(bodies.remove(stream)).toString(UTF_8);
+            Frame frame = readFrame();
+            if (frame.type() <= Http2FrameTypes.HEADERS && (frame.flags() & Http2Flags.END_STREAM) != 0) {
+                Map<String, String> head = requireNonNull(headers.remove(frame.stream()));
+                String body = requireNonNull(bodies.remove(frame.stream())).toString(UTF_8);
                 return new Answer(Integer.parseInt(requireNonNull(head.get(":status"))), head, body);
             }
         }
+    }
+
+    public Frame readFrame() throws IOException {
+        int lengthAndType = in.readInt();
+        int flags = in.readUnsignedByte();
+        int stream = in.readInt();
+        byte[] payload = new byte[lengthAndType >>> 8];
+        in.readFully(payload);
+        onFrame((byte) lengthAndType, flags, stream, payload);
+        return new Frame((byte) lengthAndType, flags, stream, ByteBuffer.wrap(payload));
     }
 
     private void onFrame(byte type, int flags, int stream, byte[] payload) throws IOException {
@@ -142,7 +157,7 @@ public final class Http2Wire extends Wire {
         return head;
     }
 
-    private static byte[] frame(byte type, int flags, int stream, byte[] payload) {
+    public static byte[] frame(byte type, int flags, int stream, byte[] payload) {
         return ByteBuffer.allocate(9 + payload.length)
                 .putInt((payload.length << 8) | type)
                 .put((byte) flags)
@@ -151,7 +166,7 @@ public final class Http2Wire extends Wire {
                 .array();
     }
 
-    private static byte[] int32(int value) {
+    public static byte[] int32(int value) {
         return ByteBuffer.allocate(4).putInt(value).array();
     }
 }

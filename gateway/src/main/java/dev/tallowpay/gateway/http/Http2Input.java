@@ -1,0 +1,78 @@
+package dev.tallowpay.gateway.http;
+
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+
+import dev.tallowpay.gateway.http2.FrameReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.util.Set;
+
+/**
+ * What one HTTP/2 connection has received. All that a turn reads from the socket is gathered before any of it is
+ * decoded, so that a request is known to be cancelled before work is spent on it.
+ */
+final class Http2Input {
+    private final Connection connection;
+    private ByteBuf gathered = Unpooled.EMPTY_BUFFER;
+    private int heldBytes;
+    private boolean sawPreface;
+    private Set<Integer> cancelled = Set.of();
+
+    Http2Input(Connection connection) {
+        this.connection = connection;
+    }
+
+    void add(ByteBufAllocator allocator, ByteBuf bytes) {
+        gathered = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, gathered, bytes);
+    }
+
+    /** Hands on the whole frames, and keeps the rest. */
+    void decode(FrameReader.Listener listener) throws Http2Exception {
+        ByteBuf in = gathered;
+        gathered = Unpooled.EMPTY_BUFFER;
+        try {
+            if (sawPreface || readPreface(in)) {
+                cancelled = FrameReader.resetsIn(in);
+                FrameReader.read(in, listener);
+            }
+            // A copy, or a few bytes could keep a large buffer from the pool for as long as the caller likes.
+            keep(in.isReadable() ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(in)) : Unpooled.EMPTY_BUFFER);
+        } finally {
+            cancelled = Set.of();
+            in.release();
+        }
+    }
+
+    /** Whether the stream is reset further on in the input that is being decoded. */
+    boolean cancels(int stream) {
+        return !cancelled.isEmpty() && cancelled.contains(stream);
+    }
+
+    void discard() {
+        gathered.release();
+        keep(Unpooled.EMPTY_BUFFER);
+    }
+
+    private void keep(ByteBuf rest) {
+        gathered = rest;
+        connection.hold(rest.readableBytes() - heldBytes);
+        heldBytes = rest.readableBytes();
+    }
+
+    private boolean readPreface(ByteBuf in) throws Http2Exception {
+        ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
+        if (in.readableBytes() >= preface.readableBytes()) {
+            if (!in.readSlice(preface.readableBytes()).equals(preface)) {
+                throw connectionError(Http2Error.PROTOCOL_ERROR, "the preface is missing");
+            }
+            sawPreface = true;
+        }
+        return sawPreface;
+    }
+}

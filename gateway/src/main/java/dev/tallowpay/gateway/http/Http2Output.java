@@ -1,0 +1,156 @@
+package dev.tallowpay.gateway.http;
+
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.MAX_INITIAL_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+
+import dev.tallowpay.gateway.http2.Frames;
+import dev.tallowpay.gateway.http2.HeaderEncoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.util.AsciiString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one HTTP/2 connection sends: a turn's frames in one buffer, and bodies as far as the caller's windows allow. */
+final class Http2Output {
+    private static final HeaderEncoder.Name STATUS = new HeaderEncoder.Name(AsciiString.of(":status"));
+    private static final int LEAST_BUFFER_BYTES = 1_024;
+
+    /** Past this, a buffer goes to the socket at once: growing it would cost more than the write. */
+    private static final int FULL_BUFFER_BYTES = 60 * 1_024;
+
+    private final Connection connection;
+    private final ChannelHandlerContext context;
+    private final Consumer<Http2Stream> onSent;
+    private final Set<Http2Stream> heldBack = new LinkedHashSet<>();
+    private @Nullable ByteBuf buffer;
+    private int bufferBytes = LEAST_BUFFER_BYTES;
+    private boolean sentHeaders;
+    private long connectionWindow = DEFAULT_WINDOW_SIZE;
+    private long initialStreamWindow = DEFAULT_WINDOW_SIZE;
+    private boolean widened;
+
+    /** {@code onSent} hears of each stream whose answer has all been written. */
+    Http2Output(Connection connection, ChannelHandlerContext context, Consumer<Http2Stream> onSent) {
+        this.connection = connection;
+        this.context = context;
+        this.onSent = onSent;
+    }
+
+    /** The buffer to add a frame to. It leaves at the end of this turn. */
+    ByteBuf frames() {
+        if (buffer != null && buffer.readableBytes() > FULL_BUFFER_BYTES) {
+            connection.flush();
+        }
+        if (buffer == null) {
+            buffer = context.alloc().ioBuffer(bufferBytes);
+            connection.flushSoon();
+        }
+        return buffer;
+    }
+
+    /** Hands the frames to the channel, which is about to be flushed. */
+    void write() {
+        ByteBuf full = buffer;
+        if (full != null) {
+            buffer = null;
+            bufferBytes = full.readableBytes() + LEAST_BUFFER_BYTES;
+            context.write(full, connection.promiseFor(full.readableBytes()));
+        }
+    }
+
+    void proceed(Http2Stream stream) {
+        HeaderEncoder fields = fields(HttpResponseStatus.CONTINUE.code());
+        Frames.headers(frames(), stream.id, fields, false);
+    }
+
+    void answer(Http2Stream stream, Outbound answer, boolean headOnly) {
+        HeaderEncoder fields = fields(answer.status());
+        for (Header header : Header.ALL) {
+            CharSequence value = answer.header(header);
+            if (value != null) {
+                fields.add(header.http2, value);
+            }
+        }
+        Frames.headers(frames(), stream.id, fields, headOnly);
+        if (headOnly || send(stream, answer.body())) {
+            onSent.accept(stream);
+        } else {
+            stream.body = answer.body();
+            heldBack.add(stream);
+            connection.owe(answer.body().length);
+        }
+    }
+
+    /** Gives up on the rest of the stream's body. */
+    void forget(Http2Stream stream) {
+        if (stream.body != null) {
+            heldBack.remove(stream);
+            connection.settle(stream.body.length);
+            stream.body = null;
+        }
+    }
+
+    void setInitialStreamWindow(int bytes) {
+        initialStreamWindow = bytes;
+        widened = true;
+    }
+
+    void widenConnection(int bytes) throws Http2Exception {
+        connectionWindow += bytes;
+        noteWidened(connectionWindow);
+    }
+
+    void widen(Http2Stream stream, int bytes) throws Http2Exception {
+        stream.grantedBytes += bytes;
+        noteWidened(windowOf(stream));
+    }
+
+    /** Call after each read, and not for each frame, which would let a few bytes cost a walk over all the streams. */
+    void sendWhatNowFits() {
+        if (widened && !heldBack.isEmpty()) {
+            for (Http2Stream stream : List.copyOf(heldBack)) {
+                if (stream.body != null && send(stream, stream.body)) {
+                    onSent.accept(stream);
+                }
+            }
+        }
+        widened = false;
+    }
+
+    private void noteWidened(long window) throws Http2Exception {
+        if (window > MAX_INITIAL_WINDOW_SIZE) {
+            throw connectionError(Http2Error.FLOW_CONTROL_ERROR, "a window has grown too large");
+        }
+        widened = true;
+    }
+
+    private HeaderEncoder fields(int status) {
+        HeaderEncoder fields = connection.all().headerEncoder().begin(!sentHeaders);
+        sentHeaders = true;
+        return fields.add(STATUS, HttpResponseStatus.valueOf(status).codeAsText());
+    }
+
+    /** Returns whether all of the body has now been sent. */
+    private boolean send(Http2Stream stream, byte[] body) {
+        int left = body.length - stream.sentBytes;
+        int bytes = Math.clamp(Math.min(connectionWindow, windowOf(stream)), 0, left);
+        if (bytes > 0 || left == 0) {
+            Frames.data(frames(), stream.id, body, stream.sentBytes, stream.sentBytes + bytes);
+            stream.sentBytes += bytes;
+            connectionWindow -= bytes;
+        }
+        return bytes == left;
+    }
+
+    private long windowOf(Http2Stream stream) {
+        return initialStreamWindow + stream.grantedBytes - stream.sentBytes;
+    }
+}

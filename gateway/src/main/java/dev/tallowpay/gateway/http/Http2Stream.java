@@ -1,0 +1,31 @@
+package dev.tallowpay.gateway.http;
+
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/2 request, from its headers until its answer has been sent or it is reset. */
+final class Http2Stream {
+    static final long ANY_LENGTH = -1;
+
+    final int id;
+
+    /** The request, while its body has not all come. */
+    @Nullable
+    Inbound receiving;
+
+    long receivingSinceSweep;
+    long declaredBodyBytes = ANY_LENGTH;
+    boolean requestEnded;
+    boolean closed;
+
+    /** The answer's body, while the caller's windows hold some of it back. */
+    byte @Nullable [] body;
+
+    int sentBytes;
+
+    /** What the caller has added to this stream's window. */
+    long grantedBytes;
+
+    Http2Stream(int id) {
+        this.id = id;
+    }
+}

@@ -25,6 +25,15 @@ public final class StaleWorkFilter {
         return waitedNanos > LONGEST_WAIT_NANOS && !admitStraggler();
     }
 
+    /** The same as {@link #shouldDrop}, without using up a straggler's place. */
+    public boolean wouldDrop(long waitedNanos) {
+        return waitedNanos > LONGEST_WAIT_NANOS && !stragglerWelcome();
+    }
+
+    private synchronized boolean stragglerWelcome() {
+        return !stragglers.dry(clock.nanos());
+    }
+
     private synchronized boolean admitStraggler() {
         return stragglers.tryTake(clock.nanos());
     }

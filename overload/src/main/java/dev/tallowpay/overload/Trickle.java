@@ -26,9 +26,13 @@ public final class Trickle {
         filledAt = now;
     }
 
-    public boolean tryTake(long now) {
+    boolean dry(long now) {
         fill(now);
-        if (tokens < 1) {
+        return tokens < 1;
+    }
+
+    public boolean tryTake(long now) {
+        if (dry(now)) {
             return false;
         }
         tokens--;

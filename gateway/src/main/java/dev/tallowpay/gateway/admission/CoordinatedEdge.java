@@ -1,7 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.StaleWorkFilter;
@@ -10,6 +10,7 @@ import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Feedback;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
@@ -23,6 +24,11 @@ import java.util.function.Consumer;
  * retries go on only within that budget. Whoever is left without an answer gets a time to return.
  */
 public final class CoordinatedEdge implements Edge {
+    /** What becomes of an attempt that the reception has admitted. */
+    private interface Onward {
+        void go(Visit visit, boolean probe, RetryPath path, Consumer<Reply> end);
+    }
+
     private static final int LINES_PER_WEIGHT = 16;
 
     private final Loop loop;
@@ -32,6 +38,8 @@ public final class CoordinatedEdge implements Edge {
     private final Paths paths;
     private final Reception reception;
     private final StaleWorkFilter staleWork;
+    private final ShutGates shutGates;
+    private boolean calling;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
@@ -47,52 +55,68 @@ public final class CoordinatedEdge implements Edge {
                 RowHolds.forUnmarked(loop, neighbours, memory),
                 RowHolds.forMarked(loop, neighbours));
         staleWork = new StaleWorkFilter(loop);
+        shutGates = new ShutGates(node.roster().shards());
+    }
+
+    @Override
+    public boolean turnAway(Head head, Consumer<Verdict> done) {
+        long now = loop.nanos();
+        boolean late = head.workDeadline().expiredAt(now) || staleWork.wouldDrop(now - head.arrivedAt());
+        Cause cause = late ? Cause.OVERLOADED : shutGates.causeAt(head.flow(), head.shard(), now);
+        if (cause != null) {
+            receive(head.flow(), head.shard(), head, now, done, (_, _, _, end) -> end.accept(new Reply.Refused(cause)));
+        }
+        return cause != null;
     }
 
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
         long now = loop.nanos();
-        RetryPath path = paths.of(attempt.flow(), attempt.shard());
+        receive(attempt.flow(), attempt.shard(), attempt, now, done, (visit, probe, path, end) -> {
+            var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
+            var context = new CallContext(
+                    attempt.flow(),
+                    attempt.workDeadline(),
+                    CallContext.refuseByFor(attempt.arrivedAt()),
+                    attempt.trace(),
+                    visit != Visit.FIRST,
+                    probe,
+                    new Feedback(),
+                    claim);
+            observer.started(WorkObserver.Work.HANDLER, context, now);
+            calling = true;
+            pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
+                shutGates.note(attempt.flow(), attempt.shard(), reply, calling, now);
+                path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
+                end.accept(reply);
+            });
+            calling = false;
+        });
+    }
+
+    private void receive(Flow flow, int shard, Arrival attempt, long now, Consumer<Verdict> done, Onward onward) {
+        RetryPath path = paths.of(flow, shard);
         Visit visit = reception.recognise(attempt);
-        metrics.arrived(attempt.flow(), visit);
-        Deadline deadline = attempt.workDeadline();
-        if (deadline.expiredAt(now)) {
-            finish(attempt, new Verdict(new Reply.Refused(Cause.EXPIRED), reception.afterOwnSilence(attempt)), done);
+        metrics.arrived(flow, visit);
+        if (attempt.workDeadline().expiredAt(now)) {
+            finish(flow, new Verdict(new Reply.Refused(Cause.EXPIRED), reception.afterOwnSilence(attempt)), done);
             return;
         }
+        Consumer<Reply> end = reply -> finish(flow, seeOff(attempt, visit, path, reply), done);
         if (staleWork.shouldDrop(now - attempt.arrivedAt())) {
-            refuse(attempt, visit, path, Cause.OVERLOADED, done);
+            end.accept(new Reply.Refused(Cause.OVERLOADED));
             return;
         }
         path.observeWait(now - attempt.arrivedAt());
         Reception.Entry entry = reception.admit(visit, path);
         if (entry == Reception.Entry.REFUSED) {
-            refuse(attempt, visit, path, Cause.RETRY_BUDGET, done);
+            end.accept(new Reply.Refused(Cause.RETRY_BUDGET));
             return;
         }
-        var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
-        boolean probe = entry == Reception.Entry.AS_PROBE;
-        var context = new CallContext(
-                attempt.flow(),
-                deadline,
-                CallContext.refuseByFor(attempt.arrivedAt()),
-                attempt.trace(),
-                visit != Visit.FIRST,
-                probe,
-                new Feedback(),
-                claim);
-        observer.started(WorkObserver.Work.HANDLER, context, now);
-        pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
-            path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
-            finish(attempt, seeOff(attempt, visit, path, reply), done);
-        });
+        onward.go(visit, entry == Reception.Entry.AS_PROBE, path, end);
     }
 
-    private void refuse(Attempt attempt, Visit visit, RetryPath path, Cause cause, Consumer<Verdict> done) {
-        finish(attempt, seeOff(attempt, visit, path, new Reply.Refused(cause)), done);
-    }
-
-    private Verdict seeOff(Attempt attempt, Visit visit, RetryPath path, Reply reply) {
+    private Verdict seeOff(Arrival attempt, Visit visit, RetryPath path, Reply reply) {
         if (reply instanceof Reply.Answer) {
             reception.answered(attempt, visit);
             return new Verdict(reply, 0, null);
@@ -100,8 +124,8 @@ public final class CoordinatedEdge implements Edge {
         return new Verdict(reply, reception.seeOff(attempt, visit, path));
     }
 
-    private void finish(Attempt attempt, Verdict verdict, Consumer<Verdict> done) {
-        metrics.ended(attempt.flow(), verdict);
+    private void finish(Flow flow, Verdict verdict, Consumer<Verdict> done) {
+        metrics.ended(flow, verdict);
         done.accept(verdict);
     }
 }

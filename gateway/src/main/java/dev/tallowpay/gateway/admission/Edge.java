@@ -7,4 +7,13 @@ import java.util.function.Consumer;
 public interface Edge {
     /** Runs on the loop, and calls {@code done} exactly once, before the attempt's deadline. */
     void submit(Attempt attempt, Consumer<Verdict> done);
+
+    /**
+     * Asked first, so that a refusal which no body could change does not cost the parsing of one.
+     *
+     * @return whether the attempt was refused; if so {@code done} has been called, and the attempt is not submitted
+     */
+    default boolean turnAway(Head head, Consumer<Verdict> done) {
+        return false;
+    }
 }

@@ -10,12 +10,14 @@ import dev.tallowpay.rpc.Reply;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import org.jspecify.annotations.Nullable;
 
 /** What the edge admitted, refused and booked. */
 final class EdgeMetrics {
     private final CounterDataPoint[][] attempts = new CounterDataPoint[Flow.values().length][Visit.values().length];
     private final Counter unanswered;
-    private final Counter tickets;
+    private final @Nullable CounterDataPoint[][] refusals = new CounterDataPoint[Flow.values().length][Cause.values().length];
+    private final CounterDataPoint[] booked = new CounterDataPoint[Flow.values().length];
     private final GaugeTable<RetryPath> paths;
 
     EdgeMetrics(PrometheusRegistry registry) {
@@ -40,7 +42,12 @@ final class EdgeMetrics {
                 "flow",
                 "outcome",
                 "cause");
-        tickets = Counters.register(registry, "tallowpay_edge_tickets_total", "Retries booked.", "flow");
+        Counter tickets = Counters.register(registry, "tallowpay_edge_tickets_total", "Retries booked.", "flow");
+        for (Flow flow : Flow.values()) {
+            if (flow.live()) {
+                booked[flow.ordinal()] = tickets.labelValues(flow.label());
+            }
+        }
         paths = new GaugeTable<>(registry, "flow", "shard");
         paths.gauge(
                 "tallowpay_edge_retry_share_ratio",
@@ -60,13 +67,23 @@ final class EdgeMetrics {
         switch (verdict.reply()) {
             case Reply.Answer _ -> {}
             case Reply.Refused(Cause cause) ->
-                unanswered.labelValues(flow.label(), "refused", cause.label()).inc();
+                refusals(flow, cause).inc();
             case Reply.Unknown(Cause cause) ->
                 unanswered.labelValues(flow.label(), "unknown", cause.label()).inc();
         }
         if (verdict.ticket() != null) {
-            tickets.labelValues(flow.label()).inc();
+            booked[flow.ordinal()].inc();
         }
+    }
+
+    /** Looking a series up costs more than counting in it. */
+    private CounterDataPoint refusals(Flow flow, Cause cause) {
+        CounterDataPoint series = refusals[flow.ordinal()][cause.ordinal()];
+        if (series == null) {
+            series = unanswered.labelValues(flow.label(), "refused", cause.label());
+            refusals[flow.ordinal()][cause.ordinal()] = series;
+        }
+        return series;
     }
 
     void watch(Flow flow, int shard, RetryPath path) {

@@ -2,9 +2,8 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.domain.Request;
-import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.Inbound;
@@ -61,9 +60,12 @@ public final class Api implements RequestHandler {
             } else if (route == Route.OPENAPI) {
                 exchange.end(new Outbound(200, Answers.JSON, openApi));
             } else {
-                Attempt attempt = attempts.read(request, target, exchange.requestId);
-                String caller = ((Request) attempt.request()).getCaller();
-                edge.submit(attempt, verdict -> exchange.end(answers.to(verdict, caller, route.write())));
+                AttemptReader.Opened opened = attempts.open(request, target);
+                String caller = opened.subject();
+                Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
+                if (!edge.turnAway(opened.head(), done)) {
+                    edge.submit(attempts.read(opened, exchange.requestId), done);
+                }
             }
         } catch (BadRequest bad) {
             // What may have been meant as a write is told that it was refused.

@@ -6,6 +6,7 @@ import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.auth.TokenVerifier;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
@@ -14,6 +15,7 @@ import dev.tallowpay.store.api.Placement;
 import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a routed request into an attempt: who is asking, whether they may, for what, and by when. */
 final class AttemptReader {
@@ -31,7 +33,11 @@ final class AttemptReader {
         this.random = random;
     }
 
-    Attempt read(Inbound inbound, Target target, String requestId) throws BadRequest {
+    /** A request whose caller and headers have been checked. */
+    record Opened(Inbound inbound, Target target, String subject, @Nullable String key, Head head) {}
+
+    /** Reads all but the body, which is enough to refuse the attempt and book its return. */
+    Opened open(Inbound inbound, Target target) throws BadRequest {
         Route route = target.route();
         String subject = authenticate(inbound);
         Party party = requireNonNull(Party.of(subject));
@@ -40,32 +46,33 @@ final class AttemptReader {
                     + "'s, which may not " + route.method + " " + route.template);
         }
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
-        Request.Builder request = Operations.read(target, inbound.body());
         long caller = hashes.of(subject);
-        long intention;
-        if (key != null) {
-            request.setFingerprint(Requests.fingerprint(request)).setKey(key);
-            intention = Hashes.extend(caller, key);
-        } else {
-            intention = Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body());
-        }
-        Request built = request.setCaller(subject).setRequestId(requestId).build();
-        String merchant = merchantOf(built);
-        return new Attempt(
+        Head head = new Head(
                 Requests.flow(route.operation),
                 placement.shardOf(subject),
-                built,
-                AttemptHeaders.trace(inbound, random),
-                intention,
+                key != null ? Hashes.extend(caller, key) : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body()),
                 route.keyed,
+                route == Route.CLOSE_KEY,
                 caller,
-                merchant.isEmpty() ? caller : hashes.of(Party.MERCHANT.subject(merchant)),
-                linesOf(built),
                 inbound.arrivedAt(),
                 new Deadline(inbound.arrivedAt() + AttemptHeaders.budgetNanos(inbound)),
                 AttemptHeaders.attemptNumber(inbound),
                 AttemptHeaders.patienceNanos(inbound),
                 AttemptHeaders.ticket(inbound));
+        return new Opened(inbound, target, subject, key, head);
+    }
+
+    Attempt read(Opened opened, String requestId) throws BadRequest {
+        Request.Builder request = Operations.read(opened.target(), opened.inbound().body());
+        String key = opened.key();
+        if (key != null) {
+            request.setFingerprint(Requests.fingerprint(request)).setKey(key);
+        }
+        Request built = request.setCaller(opened.subject()).setRequestId(requestId).build();
+        String merchant = merchantOf(built);
+        Head head = opened.head();
+        long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
+        return head.with(built, AttemptHeaders.trace(opened.inbound(), random), tenant, linesOf(built));
     }
 
     private String authenticate(Inbound inbound) throws BadRequest {

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.util.AsciiString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one HTTP/2 connection sends: a turn's frames in one buffer, and bodies as far as the caller's windows allow. */
 final class Http2Output {
-    private static final HeaderEncoder.Name STATUS = new HeaderEncoder.Name(AsciiString.of(":status"));
+    private static final HeaderEncoder.Name STATUS = new HeaderEncoder.Name(":status");
     private static final int LEAST_BUFFER_BYTES = 1_024;
 
     /** Past this, a buffer goes to the socket at once: growing it would cost more than the write. */

@@ -12,7 +12,7 @@ public final class HeaderEncoder {
     public static final class Name {
         private final byte[] encoded;
 
-        public Name(AsciiString lowerCase) {
+        public Name(CharSequence lowerCase) {
             HeaderEncoder encoder = new HeaderEncoder();
             int index = HeaderTable.staticIndexOf(lowerCase);
             encoder.integer(0x0f, index);

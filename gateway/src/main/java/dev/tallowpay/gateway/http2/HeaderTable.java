@@ -42,9 +42,9 @@ final class HeaderTable {
     private int limitBytes = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
 
     /** The first index of this name in the static table, or 0 if it has none. */
-    static int staticIndexOf(AsciiString name) {
+    static int staticIndexOf(CharSequence name) {
         for (int i = 0; i < STATIC.length; i++) {
-            if (STATIC[i].name().equals(name)) {
+            if (STATIC[i].name().contentEquals(name)) {
                 return i + 1;
             }
         }

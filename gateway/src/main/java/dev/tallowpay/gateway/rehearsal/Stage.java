@@ -4,6 +4,10 @@ import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Head;
+import dev.tallowpay.gateway.admission.Verdict;
+import java.util.function.Consumer;
 import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.RetryBudget;
@@ -79,10 +83,21 @@ final class Stage implements AutoCloseable {
 
     private Edge edge() {
         var edge = new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE, NO_MEMORY);
-        return (attempt, done) -> edge.submit(attempt, verdict -> {
-            (verdict.reply() instanceof Reply.Answer ? answered : unanswered).incrementAndGet();
-            done.accept(verdict);
-        });
+        return new Edge() {
+            @Override
+            public void submit(Attempt attempt, Consumer<Verdict> done) {
+                edge.submit(attempt, done.andThen(Stage.this::count));
+            }
+
+            @Override
+            public boolean turnAway(Head head, Consumer<Verdict> done) {
+                return edge.turnAway(head, done.andThen(Stage.this::count));
+            }
+        };
+    }
+
+    private void count(Verdict verdict) {
+        (verdict.reply() instanceof Reply.Answer ? answered : unanswered).incrementAndGet();
     }
 
     private static RpcNode start(Tier tier, InetSocketAddress pricing, byte[] secret) {

@@ -1,6 +1,9 @@
 package dev.tallowpay.gateway.bench;
 
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Head;
+import java.util.function.Consumer;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.gateway.http.HttpLimits;
@@ -42,7 +45,7 @@ import javax.net.ssl.TrustManagerFactory;
  * new token, key and trace. Run it with bench/gateway/run.
  *
  * <p>Arguments: a folder with cert.pem and key.pem, then any of {@code http1}, {@code tls}, {@code huffman}, {@code
- * refuse}, {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
+ * refuse}, {@code parsed} (refuse only once the body is parsed), {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
  */
 public final class GatewayBenchmark {
     private static final int CLIENTS = 6;
@@ -64,7 +67,21 @@ public final class GatewayBenchmark {
         boolean tls = options.contains("tls");
         File certificate = keys.resolve("cert.pem").toFile();
         Verdict refusal = new Verdict(new Reply.Refused(Cause.STALLED), 1_500_000_000, "t".repeat(32));
-        Edge edge = (attempt, done) -> done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
+        Edge edge = new Edge() {
+            @Override
+            public void submit(Attempt attempt, Consumer<Verdict> done) {
+                done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
+            }
+
+            @Override
+            public boolean turnAway(Head head, Consumer<Verdict> done) {
+                boolean early = options.contains("refuse") && !options.contains("parsed");
+                if (early) {
+                    done.accept(refusal);
+                }
+                return early;
+            }
+        };
         SocketFactory sockets = tls ? trusting(certificate.toPath()) : SocketFactory.getDefault();
         var serverTls = tls
                 ? SslContextBuilder.forServer(

@@ -10,6 +10,9 @@ import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -206,6 +209,46 @@ class ArrivalTest {
 
             assertThat(wire.read().status()).isEqualTo(201);
             assertThat(arrivals).containsOnlyKeys("lone");
+        }
+    }
+
+    @Test
+    void ofThoseWhoConnectedDuringAPauseTheNewestAreServedFirstAndAFreshCallerDoesNotWaitForTheRest() throws Exception {
+        List<String> served = new CopyOnWriteArrayList<>();
+        List<Wire> crowd = new ArrayList<>();
+        CompletableFuture<Wire> fresh = new CompletableFuture<>();
+        try (TestGateway busy = new TestGateway((attempt, done) -> {
+            String key = ((Request) attempt.request()).getKey();
+            if (!key.equals("warm") && served.add(key) && served.size() == 1) {
+                sendUnchecked(fresh.join(), Call.checkout("fresh"));
+            }
+            done.accept(TestGateway.receipt(attempt));
+        })) {
+            fresh.complete(warm(Protocol.HTTP_1, busy.socket()));
+            Runnable thaw = busy.freeze();
+            for (int i = 0; i < 200; i++) {
+                crowd.add(Protocol.HTTP_1.over(busy.socket()));
+                crowd.getLast().send(Call.checkout("k" + i));
+            }
+            Thread.sleep(FREEZE_MILLIS);
+            thaw.run();
+            crowd.add(fresh.join());
+            for (Wire wire : crowd) {
+                try (wire) {
+                    wire.read();
+                }
+            }
+        }
+
+        assertThat(served.subList(0, 50)).contains("k199", "fresh");
+        assertThat(served.subList(150, 201)).contains("k0");
+    }
+
+    private static void sendUnchecked(Wire wire, Call call) {
+        try {
+            wire.send(call);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

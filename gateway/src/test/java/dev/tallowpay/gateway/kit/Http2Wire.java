@@ -27,7 +27,11 @@ import java.util.Map;
 
 /** HTTP/2 by prior knowledge. It opens its own windows wide, and ignores the server's. */
 public final class Http2Wire extends Wire {
-    public record Frame(byte type, int flags, int stream, ByteBuffer payload) {}
+    public record Frame(byte type, int flags, int stream, ByteBuffer payload) {
+        public boolean isPingReply() {
+            return type == Http2FrameTypes.PING && (flags & Http2Flags.ACK) != 0;
+        }
+    }
 
     private static final int MAX_FRAME_BYTES = 16_384;
 
@@ -45,11 +49,15 @@ public final class Http2Wire extends Wire {
 
     /** Most clients use Huffman coding for every header; Netty's only for very long ones. */
     public Http2Wire(Socket socket, boolean huffman) throws IOException {
+        this(socket, huffman, 1 << 30);
+    }
+
+    public Http2Wire(Socket socket, boolean huffman, int addedWindowBytes) throws IOException {
         super(socket);
         encoder = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.NEVER_SENSITIVE, true, 16, huffman ? 0 : 1 << 20);
         write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
         write(frame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0x10, 0, 0, 0}));
-        write(frame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, int32(1 << 30)));
+        write(frame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, int32(addedWindowBytes)));
     }
 
     @Override
@@ -93,7 +101,7 @@ public final class Http2Wire extends Wire {
         Frame frame;
         do {
             frame = readFrame();
-        } while (frame.type() != Http2FrameTypes.PING || (frame.flags() & Http2Flags.ACK) == 0);
+        } while (!frame.isPingReply());
     }
 
     /** The next answer to end, on whichever stream. */

@@ -68,8 +68,6 @@ final class Call extends Timers.Timer {
         if (first) {
             ask.record().setLagUs((now - plannedAt) / 1_000);
             spell.began(this);
-        } else {
-            spell.stoppedWaiting(this);
         }
         spell.lagged(retrying.dueAt(), now);
         if (first && extra == Extra.RACE) {
@@ -141,7 +139,7 @@ final class Call extends Timers.Timer {
     }
 
     private void next(boolean again) {
-        if (again && spell.startWaiting(this)) {
+        if (again && !spell.stopped()) {
             lane.timers.set(this, retrying.dueAt());
         } else {
             release();

@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.load;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Delay;
@@ -40,6 +42,8 @@ final class Lane {
     /** Over all lanes and gateways. */
     private static final int MAX_CONNECTIONS = 2_048;
 
+    private static final int MAX_REFUSAL_BODIES = 64;
+
     private static final HexFormat HEX = HexFormat.of();
 
     /** The moment at which the requests of one tick reached the kernel; 0 until they have. */
@@ -64,6 +68,7 @@ final class Lane {
     private final List<Gateway> gateways;
     private final List<Source> sources = new ArrayList<>();
     private final Map<Population, Crowd> crowds = new HashMap<>();
+    private final Map<String, Body> refusalBodies = new HashMap<>();
     private final TokenMint mint;
     private final Instant tokenExpiry = Instant.now().plus(Duration.ofDays(7));
     private final @Nullable LinkMeter link;
@@ -184,6 +189,14 @@ final class Lane {
 
     int turns() {
         return world.lanes() * world.settings().parts();
+    }
+
+    /** The bodies of answers that say to come back are a handful of fixed texts, so each is parsed once. */
+    Body refusalBody(byte[] bytes, Ask ask) {
+        if (refusalBodies.size() > MAX_REFUSAL_BODIES) {
+            refusalBodies.clear();
+        }
+        return refusalBodies.computeIfAbsent(new String(bytes, ISO_8859_1), _ -> new Body(bytes, ask, asks));
     }
 
     long newRequestId() {

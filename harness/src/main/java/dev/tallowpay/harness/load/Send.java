@@ -169,7 +169,9 @@ final class Send extends Timers.Timer implements Exchange {
                 .setHintMs(received.retryAfterS() > 0 ? received.retryAfterMs() : 0)
                 .setBooked(received.ticket() != null)
                 .setReplayed(received.replayed());
-        Body body = new Body(received.body(), call.ask, lane.asks);
+        Body body = received.saysComeBack()
+ ? lane.refusalBody(received.body(), call.ask)
+ : new Body(received.body(), call.ask, lane.asks);
         record.setProblem(body.problem);
         if (!received.saysComeBack()) {
             note(body, received.body());

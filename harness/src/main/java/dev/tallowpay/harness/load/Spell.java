@@ -1,8 +1,5 @@
 package dev.tallowpay.harness.load;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.HdrHistogram.Histogram;
 
 /** One lane's share of a run, a trial or the preparation: the calls that are open, and a running tally. */
@@ -25,7 +22,6 @@ final class Spell {
 
     private final long spanStart;
     private final long spanEnd;
-    private final Set<Call> waiting = new HashSet<>();
     private boolean stopped;
 
     Spell(Lane lane, boolean counted, long spanStart, long spanEnd) {
@@ -43,9 +39,7 @@ final class Spell {
     void stop() {
         stopped = true;
         lane.stopPlaying();
-        List<Call> dropped = List.copyOf(waiting);
-        waiting.clear();
-        dropped.forEach(Call::giveUp);
+        lane.timers.waiting(Call.class).stream().filter(call -> call.spell.equals(this)).forEach(Call::giveUp);
     }
 
     void began(Call call) {
@@ -68,15 +62,6 @@ final class Spell {
         if (inSpan(call)) {
             latencyMicros.recordValue(Math.max(0, now - attemptPlannedAt) / 1_000);
         }
-    }
-
-    /** Returns whether the call may wait to retry. */
-    boolean startWaiting(Call call) {
-        return !stopped && waiting.add(call);
-    }
-
-    void stoppedWaiting(Call call) {
-        waiting.remove(call);
     }
 
     void ended(Call call) {

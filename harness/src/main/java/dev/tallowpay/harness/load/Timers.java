@@ -1,6 +1,8 @@
 package dev.tallowpay.harness.load;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A timing wheel with millisecond slots. Nearly every timer is a timeout that is cancelled within a few
@@ -8,7 +10,9 @@ import java.util.Arrays;
  */
 final class Timers {
     private static final long SLOT_NANOS = 1_000_000;
-    private static final int SLOTS = 1 << 12;
+
+    /** One turn of the wheel outlasts the usual patience, so a caller who waits to retry is not looked at meanwhile. */
+    private static final int SLOTS = 1 << 15;
 
     /** Something that can wait for one moment at a time. */
     abstract static class Timer {
@@ -64,6 +68,19 @@ final class Timers {
             fire(head(currentSlot++), now);
         }
         fire(head(currentSlot), now);
+    }
+
+    /** The timers of this kind that are set. Not to be called while timers fire. */
+    <T extends Timer> List<T> waiting(Class<T> kind) {
+        List<T> found = new ArrayList<>();
+        for (Timer head : slots) {
+            for (Timer timer = head.next; !timer.equals(head); timer = timer.next) {
+                if (kind.isInstance(timer)) {
+                    found.add(kind.cast(timer));
+                }
+            }
+        }
+        return found;
     }
 
     @SuppressWarnings("ReferenceEquality") // A list ends where it comes back to its own head.

@@ -1,7 +1,6 @@
 package dev.tallowpay.harness.load.http;
 
 import io.netty.util.AsciiString;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +21,47 @@ public record Answer(
     private static final AsciiString RETRY_AFTER_MS = AsciiString.cached("retry-after-ms");
     private static final AsciiString RETRY_TICKET = AsciiString.cached("retry-ticket");
     private static final AsciiString REPLAYED = AsciiString.cached("idempotent-replayed");
+    private static final AsciiString STATUS = AsciiString.cached(":status");
 
-    static Answer of(int status, Function<AsciiString, @Nullable CharSequence> headers, byte[] body) {
-        CharSequence ticket = headers.apply(RETRY_TICKET);
-        return new Answer(
-                status,
-                headers.apply(OUTCOME),
-                number(headers.apply(RETRY_AFTER)),
-                number(headers.apply(RETRY_AFTER_MS)),
-                ticket == null ? null : ticket.toString(),
-                AsciiString.contentEquals("true", headers.apply(REPLAYED)),
-                body);
+    /** Gathers an answer's headers. */
+    static final class Fields {
+        int status;
+        private @Nullable CharSequence outcome;
+        private int retryAfterS;
+        private int retryAfterMs;
+        private @Nullable String ticket;
+        private boolean replayed;
+
+        /** The name must be in lower case. */
+        void add(AsciiString name, CharSequence value) {
+            if (is(name, STATUS)) {
+                status = number(value);
+            } else if (is(name, OUTCOME)) {
+                outcome = value.toString();
+            } else if (is(name, RETRY_AFTER)) {
+                retryAfterS = number(value);
+            } else if (is(name, RETRY_AFTER_MS)) {
+                retryAfterMs = number(value);
+            } else if (is(name, RETRY_TICKET)) {
+                ticket = value.toString();
+            } else if (is(name, REPLAYED)) {
+                replayed = AsciiString.contentEquals("true", value);
+            }
+        }
+
+        Answer with(byte[] body) {
+            return new Answer(status, outcome, retryAfterS, retryAfterMs, ticket, replayed, body);
+        }
+
+        /** Spares most names the hashing that {@code equals} begins with. */
+        private static boolean is(AsciiString name, AsciiString known) {
+            return name.length() == known.length() && name.equals(known);
+        }
     }
 
-    static int number(@Nullable CharSequence text) {
+    private static int number(CharSequence text) {
         try {
-            return text == null ? 0 : Math.max(0, Integer.parseInt(text, 0, text.length(), 10));
+            return Math.max(0, Integer.parseInt(text, 0, text.length(), 10));
         } catch (NumberFormatException e) {
             return 0;
         }

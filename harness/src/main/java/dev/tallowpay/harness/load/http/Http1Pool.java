@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,10 @@ final class Http1Pool {
                 return;
             }
             exchange = null;
-            Answer answer = Answer.of(
-                    response.status().code(), response.headers()::get, ByteBufUtil.getBytes(response.content()));
+            Answer.Fields fields = new Answer.Fields();
+            fields.status = response.status().code();
+            response.headers().forEach(header -> fields.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue()));
+            Answer answer = fields.with(ByteBufUtil.getBytes(response.content()));
             if (answer.saysComeBack() || !HttpUtil.isKeepAlive(response) || idle.size() >= MAX_IDLE) {
                 context.close();
             } else {

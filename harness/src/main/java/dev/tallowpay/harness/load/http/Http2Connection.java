@@ -1,15 +1,16 @@
 package dev.tallowpay.harness.load.http;
 
+import dev.tallowpay.gateway.http2.FrameReader;
+import dev.tallowpay.gateway.http2.Frames;
+import dev.tallowpay.gateway.http2.HeaderDecoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.collection.IntObjectHashMap;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     private static final byte[] NO_BODY = {};
 
     private final Http2Frames frames;
-    private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(false);
+    private final HeaderDecoder decoder = new HeaderDecoder();
     private final Listener listener = new Listener();
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
     private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
@@ -101,7 +102,7 @@ final class Http2Connection extends ByteToMessageDecoder {
 
     void ping(List<Runnable> onReply, long now) {
         pings.add(onReply);
-        Http2Frames.ping(out, false, 0);
+        Frames.ping(out, false, 0);
         expectReply(Http2CodecUtil.FRAME_HEADER_LENGTH + Long.BYTES, now);
     }
 
@@ -138,14 +139,13 @@ final class Http2Connection extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws Http2Exception {
         unheardBytes = 0;
-        reader.readFrame(context, in, listener);
+        FrameReader.read(in, listener);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         channel = null;
         super.channelInactive(context);
-        reader.close();
         List<Stream> cut = List.copyOf(streams.values());
         streams.clear();
         cut.forEach(stream -> stream.exchange.lost());
@@ -162,8 +162,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         final int id;
         final Exchange exchange;
 
-        @Nullable
-        Http2Headers headers;
+        Answer.@Nullable Fields fields;
 
         byte[] body = NO_BODY;
 
@@ -176,68 +175,55 @@ final class Http2Connection extends ByteToMessageDecoder {
         @Override
         public void run() {
             if (streams.remove(id) != null) {
-                Http2Frames.cancel(out, id);
+                Frames.reset(out, id, Http2Error.CANCEL);
             }
         }
 
         void end() {
             streams.remove(id);
-            if (headers == null) {
+            if (fields == null) {
                 exchange.lost();
             } else {
-                exchange.answered(Answer.of(Answer.number(headers.status()), headers::get, body));
+                exchange.answered(fields.with(body));
             }
         }
     }
 
-    private final class Listener extends Http2FrameAdapter {
+    private final class Listener implements FrameReader.Listener {
         @Override
-        public void onHeadersRead(
-                ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean last) {
+        public void onHeaders(int id, byte[] block, boolean last) throws Http2Exception {
             Stream stream = streams.get(id);
-            if (stream != null) {
-                stream.headers = headers;
-                if (last) {
-                    stream.end();
-                }
+            if (stream == null) {
+                decoder.skip(block);
+                return;
+            }
+            stream.fields = new Answer.Fields();
+            decoder.decode(block, stream.fields::add);
+            if (last) {
+                stream.end();
             }
         }
 
         @Override
-        public void onHeadersRead(
-                ChannelHandlerContext context,
-                int id,
-                Http2Headers headers,
-                int dependency,
-                short weight,
-                boolean exclusive,
-                int padding,
-                boolean last) {
-            onHeadersRead(context, id, headers, padding, last);
-        }
-
-        @Override
-        public int onDataRead(ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last) {
-            int length = data.readableBytes();
-            receivedBytes += length + padding;
+        public void onData(int id, ByteBuf data, int windowBytes, boolean last) {
+            receivedBytes += windowBytes;
             if (receivedBytes > Http2Frames.RECEIVE_WINDOW / 2) {
-                Http2Frames.windowUpdate(out, receivedBytes);
+                Frames.windowUpdate(out, receivedBytes);
                 receivedBytes = 0;
             }
             Stream stream = streams.get(id);
             if (stream != null) {
                 int before = stream.body.length;
-                stream.body = Arrays.copyOf(stream.body, before + length);
-                data.getBytes(data.readerIndex(), stream.body, before, length);
+                stream.body = Arrays.copyOf(stream.body, before + data.readableBytes());
+                data.readBytes(stream.body, before, data.readableBytes());
                 if (last) {
                     stream.end();
                 }
             }
-            return length + padding;
         }
 
         @Override
-        public void onRstStreamRead(ChannelHandlerContext context, int id, long error) {
+        public void onReset(int id) {
             Stream stream = streams.remove(id);
             if (stream != null) {
                 stream.exchange.lost();
@@ -245,16 +231,16 @@ final class Http2Connection extends ByteToMessageDecoder {
         }
 
         @Override
-        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+        public void onSettings(Http2Settings settings) {
             Long limit = settings.maxConcurrentStreams();
             if (limit != null) {
                 maxStreams = limit;
             }
-            Http2Frames.settingsAck(out);
+            Frames.settingsAck(out);
         }
 
         @Override
-        public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes) {
+        public void onWindowUpdate(int id, int bytes) {
             // A stream's own window starts larger than any body that we send.
             if (id == 0) {
                 sendWindow += bytes;
@@ -262,19 +248,16 @@ final class Http2Connection extends ByteToMessageDecoder {
         }
 
         @Override
-        public void onPingRead(ChannelHandlerContext context, long data) {
-            Http2Frames.ping(out, true, data);
-        }
-
-        @Override
-        public void onPingAckRead(ChannelHandlerContext context, long data) {
-            if (!pings.isEmpty()) {
+        public void onPing(long data, boolean ack) {
+            if (!ack) {
+                Frames.ping(out, true, data);
+            } else if (!pings.isEmpty()) {
                 pings.remove().forEach(Runnable::run);
             }
         }
 
         @Override
-        public void onGoAwayRead(ChannelHandlerContext context, int lastSeen, long error, ByteBuf debug) {
+        public void onGoAway(int lastSeen) {
             leaving = true;
             for (Stream stream : List.copyOf(streams.values())) {
                 if (stream.id > lastSeen) {

@@ -2,16 +2,17 @@ package dev.tallowpay.harness.load.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.net.URI;
 
 /**
- * Encodes a client's frames straight into one buffer, so that a tick's requests cost one write.
+ * Encodes a client's requests straight into one buffer, so that a tick's requests cost one write.
  *
  * <p>HPACK's dynamic table is used for header names only. Values are never indexed: they differ from
  * device to device, and separate connections could not have shared them.
@@ -46,15 +47,14 @@ final class Http2Frames {
 
     static void preface(ByteBuf out) {
         out.writeBytes(Http2CodecUtil.connectionPrefaceBuf());
-        frame(out, 6, Http2FrameTypes.SETTINGS, 0, 0);
-        out.writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE).writeInt(RECEIVE_WINDOW);
-        windowUpdate(out, RECEIVE_WINDOW);
+        Frames.settings(out, new Http2Settings().initialWindowSize(RECEIVE_WINDOW));
+        Frames.windowUpdate(out, RECEIVE_WINDOW);
     }
 
     void request(ByteBuf out, int stream, Outgoing request) {
         int start = out.writerIndex();
         int flags = Http2Flags.END_HEADERS | (request.body.isEmpty() ? Http2Flags.END_STREAM : 0);
-        frame(out, 0, Http2FrameTypes.HEADERS, flags, stream);
+        out.writeMedium(0).writeByte(Http2FrameTypes.HEADERS).writeByte(flags).writeInt(stream);
         field(out, METHOD, request.method);
         out.writeByte(INDEXED | scheme);
         field(out, AUTHORITY, authority);
@@ -67,32 +67,8 @@ final class Http2Frames {
         }
         out.setMedium(start, out.writerIndex() - start - Http2CodecUtil.FRAME_HEADER_LENGTH);
         if (!request.body.isEmpty()) {
-            frame(out, request.body.length(), Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
-            out.writeBytes(request.body.getBytes(ISO_8859_1));
+            Frames.data(out, stream, request.body.getBytes(ISO_8859_1), 0, request.body.length());
         }
-    }
-
-    static void cancel(ByteBuf out, int stream) {
-        frame(out, 4, Http2FrameTypes.RST_STREAM, 0, stream);
-        out.writeInt((int) Http2Error.CANCEL.code());
-    }
-
-    static void settingsAck(ByteBuf out) {
-        frame(out, 0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
-    }
-
-    static void ping(ByteBuf out, boolean ack, long data) {
-        frame(out, 8, Http2FrameTypes.PING, ack ? Http2Flags.ACK : 0, 0);
-        out.writeLong(data);
-    }
-
-    static void windowUpdate(ByteBuf out, int bytes) {
-        frame(out, 4, Http2FrameTypes.WINDOW_UPDATE, 0, 0);
-        out.writeInt(bytes);
-    }
-
-    private static void frame(ByteBuf out, int length, byte type, int flags, int stream) {
-        out.writeMedium(length).writeByte(type).writeByte(flags).writeInt(stream);
     }
 
     /** One entry for each name fits the default table several times over, so none is ever evicted. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class EdgeMetrics {
     private final CounterDataPoint[][] attempts = new CounterDataPoint[Flow.values().length][Visit.values().length];
     private final Counter unanswered;
-    private final @Nullable CounterDataPoint[][] refusals = new CounterDataPoint[Flow.values().length][Cause.values().length];
+    private final @Nullable CounterDataPoint[][] refusals =
+            new CounterDataPoint[Flow.values().length][Cause.values().length];
     private final CounterDataPoint[] booked = new CounterDataPoint[Flow.values().length];
     private final GaugeTable<RetryPath> paths;
 
@@ -66,8 +67,7 @@ final class EdgeMetrics {
     void ended(Flow flow, Verdict verdict) {
         switch (verdict.reply()) {
             case Reply.Answer _ -> {}
-            case Reply.Refused(Cause cause) ->
-                refusals(flow, cause).inc();
+            case Reply.Refused(Cause cause) -> refusals(flow, cause).inc();
             case Reply.Unknown(Cause cause) ->
                 unanswered.labelValues(flow.label(), "unknown", cause.label()).inc();
         }

@@ -24,6 +24,19 @@ public record Head(
 
     public Attempt with(MessageLite request, Trace trace, long tenant, int lines) {
         return new Attempt(
-                flow, shard, request, trace, intention, keyed, caller, tenant, lines, arrivedAt, deadline, number, patienceNanos, ticket);
+                flow,
+                shard,
+                request,
+                trace,
+                intention,
+                keyed,
+                caller,
+                tenant,
+                lines,
+                arrivedAt,
+                deadline,
+                number,
+                patienceNanos,
+                ticket);
     }
 }

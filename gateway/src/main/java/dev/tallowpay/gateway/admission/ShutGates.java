@@ -26,7 +26,8 @@ final class ShutGates {
     void note(Flow flow, int shard, Reply reply, boolean atOnce, long now) {
         if (!atOnce) {
             latest[flow.ordinal()][shard] = null;
-        } else if (reply instanceof Reply.Refused(Cause cause) && (cause == Cause.OVERLOADED || cause == Cause.STALLED)) {
+        } else if (reply instanceof Reply.Refused(Cause cause)
+                && (cause == Cause.OVERLOADED || cause == Cause.STALLED)) {
             latest[flow.ordinal()][shard] = new Refusal(cause, now);
         }
     }

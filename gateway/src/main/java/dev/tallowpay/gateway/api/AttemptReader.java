@@ -34,7 +34,12 @@ final class AttemptReader {
     }
 
     /** A request whose caller and headers have been checked. */
-    record Opened(Inbound inbound, Target target, String subject, @Nullable String key, Head head) {}
+    record Opened(
+            Inbound inbound,
+            Target target,
+            String subject,
+            @Nullable String key,
+            Head head) {}
 
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
     Opened open(Inbound inbound, Target target) throws BadRequest {
@@ -50,7 +55,9 @@ final class AttemptReader {
         Head head = new Head(
                 Requests.flow(route.operation),
                 placement.shardOf(subject),
-                key != null ? Hashes.extend(caller, key) : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body()),
+                key != null
+                        ? Hashes.extend(caller, key)
+                        : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body()),
                 route.keyed,
                 route == Route.CLOSE_KEY,
                 caller,
@@ -63,12 +70,14 @@ final class AttemptReader {
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {
-        Request.Builder request = Operations.read(opened.target(), opened.inbound().body());
+        Request.Builder request =
+                Operations.read(opened.target(), opened.inbound().body());
         String key = opened.key();
         if (key != null) {
             request.setFingerprint(Requests.fingerprint(request)).setKey(key);
         }
-        Request built = request.setCaller(opened.subject()).setRequestId(requestId).build();
+        Request built =
+                request.setCaller(opened.subject()).setRequestId(requestId).build();
         String merchant = merchantOf(built);
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));

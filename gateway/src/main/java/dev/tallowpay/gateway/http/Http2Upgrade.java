@@ -32,7 +32,8 @@ final class Http2Upgrade {
         List<String> settings = head.headers().getAll(Http2CodecUtil.HTTP_UPGRADE_SETTINGS_HEADER);
         try {
             return settings.size() == 1
-                    ? FrameReader.settings(Unpooled.wrappedBuffer(Base64.getUrlDecoder().decode(settings.getFirst())))
+                    ? FrameReader.settings(
+                            Unpooled.wrappedBuffer(Base64.getUrlDecoder().decode(settings.getFirst())))
                     : null;
         } catch (IllegalArgumentException | Http2Exception garbled) {
             return null;

@@ -88,7 +88,8 @@ public final class HttpServer {
     }
 
     private void accept(Channel channel) {
-        Connection connection = connections.add(channel, channel.attr(CONNECTED_AFTER).get());
+        Connection connection =
+                connections.add(channel, channel.attr(CONNECTED_AFTER).get());
         if (connection == null) {
             return;
         }

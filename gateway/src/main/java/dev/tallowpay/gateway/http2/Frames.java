@@ -48,7 +48,9 @@ public final class Frames {
     }
 
     public static void goAway(ByteBuf out, int lastStream, Http2Error error) {
-        head(out, 2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStream).writeInt((int) error.code());
+        head(out, 2 * Integer.BYTES, Http2FrameTypes.GO_AWAY, 0, 0)
+                .writeInt(lastStream)
+                .writeInt((int) error.code());
     }
 
     /** Widens the window of the whole connection. */

@@ -60,7 +60,8 @@ final class HeaderTable {
 
     /** Copies the text, so that an entry does not keep a whole header block alive. */
     void add(AsciiString name, AsciiString value) {
-        Field field = new Field(new AsciiString(name.toByteArray(), false), new AsciiString(value.toByteArray(), false));
+        Field field =
+                new Field(new AsciiString(name.toByteArray(), false), new AsciiString(value.toByteArray(), false));
         added.add(field);
         bytes += field.bytes();
         evict();

@@ -2,13 +2,12 @@ package dev.tallowpay.gateway.rehearsal;
 
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
-import dev.tallowpay.gateway.admission.Verdict;
-import java.util.function.Consumer;
 import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A second gateway and a {@link StandIn} behind it, on loopback ports and loops of their own. They share code with the

@@ -1,9 +1,8 @@
 package dev.tallowpay.gateway.bench;
 
-import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
-import java.util.function.Consumer;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.gateway.http.HttpLimits;
@@ -36,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;

@@ -119,7 +119,8 @@ class Http2RulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"content-length,5", "content-length,-1", "content-length,x", "transfer-encoding,chunked", ":status,200"})
+    @CsvSource({"content-length,5", "content-length,-1", "content-length,x", "transfer-encoding,chunked", ":status,200"
+    })
     void aMalformedRequestCostsOnlyItself(String name, String value) throws Exception {
         assertThat(wire.call(Call.checkout("bad").add(name, value)).code()).isEqualTo("malformed_request");
         assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);

@@ -28,10 +28,7 @@ class LimitsTest {
     private final HeldEdge edge = new HeldEdge();
 
     private TestGateway gateway(int connections, int streams, long heldBytes, Duration idle, Duration slow) {
-        return new TestGateway(
-                edge,
-                new HttpLimits(connections, streams, heldBytes, idle, slow),
-                null);
+        return new TestGateway(edge, new HttpLimits(connections, streams, heldBytes, idle, slow), null);
     }
 
     @ParameterizedTest

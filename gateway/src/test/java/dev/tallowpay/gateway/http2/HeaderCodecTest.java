@@ -58,7 +58,8 @@ class HeaderCodecTest {
         for (int b = 0; b < 256; b++) {
             // Short codes around it, or the encoder would find the plain text shorter.
             Http2Headers headers = new DefaultHttp2Headers(false).add("x", "0".repeat(20 + b % 8) + (char) b);
-            assertThat(decode(new HeaderDecoder(), encode(encoder(true), headers))).isEqualTo(lines(headers));
+            assertThat(decode(new HeaderDecoder(), encode(encoder(true), headers)))
+                    .isEqualTo(lines(headers));
         }
     }
 
@@ -120,7 +121,8 @@ class HeaderCodecTest {
         for (int fields = random.nextInt(8); fields > 0; fields--) {
             Random value = new Random(random.nextInt(100));
             StringBuilder text = new StringBuilder();
-            value.ints(value.nextInt(300), '0', value.nextInt(4) == 0 ? 256 : 'z').forEach(c -> text.append((char) c));
+            value.ints(value.nextInt(300), '0', value.nextInt(4) == 0 ? 256 : 'z')
+                    .forEach(c -> text.append((char) c));
             headers.add(random.nextBoolean() ? "authorization" : "x-" + random.nextInt(10), text.toString());
         }
         return headers;

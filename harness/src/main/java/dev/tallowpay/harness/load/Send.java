@@ -170,8 +170,8 @@ final class Send extends Timers.Timer implements Exchange {
                 .setBooked(received.ticket() != null)
                 .setReplayed(received.replayed());
         Body body = received.saysComeBack()
- ? lane.refusalBody(received.body(), call.ask)
- : new Body(received.body(), call.ask, lane.asks);
+                ? lane.refusalBody(received.body(), call.ask)
+                : new Body(received.body(), call.ask, lane.asks);
         record.setProblem(body.problem);
         if (!received.saysComeBack()) {
             note(body, received.body());

@@ -39,7 +39,9 @@ final class Spell {
     void stop() {
         stopped = true;
         lane.stopPlaying();
-        lane.timers.waiting(Call.class).stream().filter(call -> call.spell.equals(this)).forEach(Call::giveUp);
+        lane.timers.waiting(Call.class).stream()
+                .filter(call -> call.spell.equals(this))
+                .forEach(Call::giveUp);
     }
 
     void began(Call call) {

@@ -104,7 +104,9 @@ final class Http1Pool {
             exchange = null;
             Answer.Fields fields = new Answer.Fields();
             fields.status = response.status().code();
-            response.headers().forEach(header -> fields.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue()));
+            response.headers()
+                    .forEach(
+                            header -> fields.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue()));
             Answer answer = fields.with(ByteBufUtil.getBytes(response.content()));
             if (answer.saysComeBack() || !HttpUtil.isKeepAlive(response) || idle.size() >= MAX_IDLE) {
                 context.close();

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.http;
 
 import dev.tallowpay.gateway.http2.HeaderEncoder;
 import io.netty.util.AsciiString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The headers that the API reads or writes. */
@@ -46,12 +47,24 @@ public enum Header {
     static @Nullable Header inRequests(CharSequence name) {
         for (int i = 0; i < IN_REQUESTS; i++) {
             AsciiString known = ALL[i].lowerCase;
-            // Comparing whole words is much quicker, and HTTP/2 has only lower case.
-            if (known.length() == name.length() && (known.equals(name) || known.contentEqualsIgnoreCase(name))) {
+            if (known.length() == name.length() && (isExactly(known, name) || known.contentEqualsIgnoreCase(name))) {
                 return ALL[i];
             }
         }
         return null;
+    }
+
+    /** Much quicker than ignoring case, and HTTP/2 has only lower case. */
+    private static boolean isExactly(AsciiString known, CharSequence name) {
+        int start = known.arrayOffset();
+        return name instanceof AsciiString ascii
+                && Arrays.equals(
+                        known.array(),
+                        start,
+                        start + known.length(),
+                        ascii.array(),
+                        ascii.arrayOffset(),
+                        ascii.arrayOffset() + ascii.length());
     }
 
     @Override

@@ -33,7 +33,7 @@ public final class Capacity {
     private final Consumer<String> notes;
     private final List<Trial> trials = new ArrayList<>();
     private final Map<String, Double> cpuUsByTier = new LinkedHashMap<>();
-    private Map<String, Integer> nodes = Map.of();
+    
 
     private Capacity(Consumer<String> notes) {
         this.notes = notes;
@@ -69,26 +69,25 @@ public final class Capacity {
     }
 
     private Optional<Trial> search(
-            Topology topology, Workload workload, Duration confirmation, Path out, boolean thorough)
+            Topology topology, Workload workload, Duration confirmation, Path out, boolean audited)
             throws IOException, InterruptedException {
         Placing placing = Placing.alone(topology, out);
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
             stage.up(notes);
-            nodes = stage.size();
+            
             try (LoadGenerator generator = stage.generator(smooth(workload), 1, notes)) {
                 generator.preload();
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
                 Optional<Trial> best = new CapacitySearch(
-                                (rate, length) -> trial(generator, resources, rate, length), thorough ? 3 : 2)
+                                (rate, length, untilLost) -> trial(generator, resources, rate, length, untilLost))
                         .find(confirmation);
-                if (thorough) {
+                if (audited) {
                     generator.audit();
                     Json.write(
                             placing.part().drillLog(),
                             new DrillLog(
                                     "capacity",
-                                    PolicyName.COORDINATED.label(),
-                                    nodes,
+                                    PolicyName.COORDINATED.label(), stage.size(),
                                     "",
                                     List.of(),
                                     List.of(),
@@ -103,10 +102,10 @@ public final class Capacity {
         }
     }
 
-    private Trial trial(LoadGenerator generator, Resources resources, double rate, Duration length)
+    private Trial trial(LoadGenerator generator, Resources resources, double rate, Duration length, boolean untilLost)
             throws IOException, InterruptedException {
         double[] before = resources.sample().cpuS();
-        Trial trial = generator.trial(rate, length);
+        Trial trial = generator.trial(rate, length, untilLost);
         double[] after = resources.sample().cpuS();
         double requests = Math.max(1, generator.progress().organic());
         for (Tier tier : Tier.values()) {
@@ -120,7 +119,7 @@ public final class Capacity {
                         100 * trial.goodShare(),
                         trial.p99Ms(),
                         cpuUs(),
-                        CapacitySearch.held(trial)
+                        trial.held()
                                 ? "held"
                                 : trial.generatorLagged() ? "the generator lagged" : "not held"));
         return trial;
@@ -140,22 +139,7 @@ public final class Capacity {
             }
         }
         Trial trial = best.orElse(new Trial(0, 0, 0, 0, 0, false));
-        return new CapacityReport(
-                verdict,
-                voidCauses,
-                history.policy(),
-                history.devices(),
-                Runtime.getRuntime().availableProcessors(),
-                nodes,
-                history.promises(),
-                trial.offeredPerS(),
-                trial.goodputPerS(),
-                trial.p50Ms(),
-                trial.p99Ms(),
-                cpuUs(),
-                cpuUsByTier,
-                history.findings(),
-                trials);
+return new CapacityReport(verdict, voidCauses, history, Runtime.getRuntime().availableProcessors(), trial, cpuUs(), cpuUsByTier, trials);
     }
 
     /** Capacity is that of the workload's requests, in its opening proportions, from well-behaved devices. */

@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.drill;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tallowpay.harness.check.Finding;
 import dev.tallowpay.harness.check.Report;
@@ -11,22 +13,16 @@ import java.util.Map;
 /**
  * The {@code report.json} of the {@code capacity} command. Figures are those of the confirming trial.
  *
+ * @param history the check of all trials' history
  * @param cores how many the nodes and the generator could use between them
  * @param trials every rate that was tried, in order
  */
 public record CapacityReport(
         Report.Verdict verdict,
         List<String> voidCauses,
-        String policy,
-        long devices,
+@JsonUnwrapped @JsonIncludeProperties({"policy", "devices", "nodes", "promises", "findings"}) Report history,
         int cores,
-        Map<String, Integer> nodes,
-        Map<String, Status> promises,
-        double offeredPerS,
-        double goodputPerS,
-        @JsonProperty("p50_ms") double p50Ms,
-        @JsonProperty("p99_ms") double p99Ms,
+        @JsonUnwrapped Trial held,
         double serverCpuUsPerRequest,
         Map<String, Double> cpuUsPerRequestByTier,
-        List<Finding> findings,
         List<Trial> trials) {}

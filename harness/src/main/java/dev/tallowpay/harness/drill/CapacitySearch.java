@@ -6,81 +6,84 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Finds the highest rate that is held: climb, warm up, bisect, then confirm with a longer trial. */
+/**
+ * Finds the highest rate that is held: climb, warm up, bracket it with short trials, and step down from there
+ * with long ones. Near its limit a cluster misses now and then at any rate, so the steps down are small: one
+ * unlucky trial must not cost much.
+ */
 final class CapacitySearch {
-    static final double LEAST_GOOD_SHARE = 0.999;
-    static final double MOST_P99_MS = 50;
-
     private static final double FIRST_RATE = 2_000;
     private static final double LOWEST_RATE = 50;
     private static final double HIGHEST_RATE = 2_000_000;
     private static final double CLIMB = 2;
-    private static final double PRECISION = 1.05;
-    private static final double RETREAT = 0.93;
+    private static final double BRACKET = 1.12;
+    private static final double RETREAT = 0.96;
+    private static final int RETREATS_OF_ONE_LENGTH = 8;
+    private static final int TRIES = 2;
     private static final double KEEPING_UP_SHARE = 0.8;
     private static final Duration WARM_UP = Duration.ofSeconds(12);
     private static final Duration STEP = Duration.ofSeconds(1);
 
-    /** Offers a rate for a time. */
+    /** Offers a rate for a time, or if {@code untilLost} only for as long as it may yet be held. */
     interface Trials {
-        Trial run(double perSecond, Duration length) throws IOException, InterruptedException;
+        Trial run(double perSecond, Duration length, boolean untilLost) throws IOException, InterruptedException;
     }
 
     private final Trials trials;
-    private final int tries;
 
-    /** A rate is given up when it has failed {@code tries} times. */
-    CapacitySearch(Trials trials, int tries) {
-        this.tries = tries;
+    CapacitySearch(Trials trials) {
         this.trials = trials;
-    }
-
-    static boolean held(Trial trial) {
-        return !trial.generatorLagged() && trial.goodShare() >= LEAST_GOOD_SHARE && trial.p99Ms() <= MOST_P99_MS;
     }
 
     /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
     Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
-        double high = climbFrom(FIRST_RATE);
-        trials.run(high / CLIMB, WARM_UP);
-        high = climbFrom(high);
-        double low = high / CLIMB;
-        while (low >= LOWEST_RATE && !passes(low, tries, CapacitySearch::held)) {
-            high = low;
-            low /= CLIMB;
-        }
-        while (high / low > PRECISION) {
-            double middle = Math.sqrt(low * high);
-            if (passes(middle, tries, CapacitySearch::held)) {
-                low = middle;
-            } else {
-                high = middle;
-            }
-        }
-        // Each retreat is longer than the last, so that a hopeless search ends soon.
-        for (double retreat = RETREAT; low >= LOWEST_RATE; retreat *= Math.sqrt(RETREAT)) {
-            Trial trial = trials.run(low, confirmation);
-            if (held(trial)) {
+        double carried = trials.run(climb(), WARM_UP, false).goodputPerS();
+        double rate = heldBriefly(Math.max(LOWEST_RATE, carried));
+        for (int misses = 0; rate >= LOWEST_RATE; misses++) {
+            Trial trial = trials.run(rate, confirmation, true);
+            if (trial.held()) {
                 return Optional.of(trial);
             }
-            low *= retreat;
+            // The steps grow at last, so that a hopeless search ends.
+            rate *= Math.pow(RETREAT, 1 + Math.floorDiv(misses, RETREATS_OF_ONE_LENGTH));
         }
         return Optional.empty();
     }
 
     /** Cold nodes are slow at any rate, so the climb, which warms them, looks only at whether they keep up. */
-    private double climbFrom(double perSecond) throws IOException, InterruptedException {
-        double rate = perSecond;
-        while (rate < HIGHEST_RATE && passes(rate, 2, trial -> trial.goodShare() >= KEEPING_UP_SHARE)) {
+    private double climb() throws IOException, InterruptedException {
+        double rate = FIRST_RATE;
+        while (rate < HIGHEST_RATE && passes(rate, trial -> trial.goodShare() >= KEEPING_UP_SHARE)) {
             rate *= CLIMB;
         }
-        return rate;
+        return rate / CLIMB;
     }
 
-    private boolean passes(double perSecond, int times, Predicate<Trial> test)
-            throws IOException, InterruptedException {
-        for (int i = 0; i < times; i++) {
-            if (test.test(trials.run(perSecond, STEP))) {
+    /** The middle of a narrow bracket, which is sought from a guess outwards in strides that grow. */
+    private double heldBriefly(double guess) throws IOException, InterruptedException {
+        boolean upwards = passes(guess, Trial::held);
+        double near = guess;
+        double far = upwards ? guess * BRACKET : guess / BRACKET;
+        for (double stride = BRACKET; far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, Trial::held) == upwards; ) {
+            stride = Math.min(CLIMB, stride * stride);
+            near = far;
+            far = upwards ? far * stride : far / stride;
+        }
+        // The slack keeps rounding from splitting a bracket that is just narrow enough.
+        while (Math.max(near / far, far / near) > BRACKET + 1e-9) {
+            double middle = Math.sqrt(near * far);
+            if (passes(middle, Trial::held) == upwards) {
+                near = middle;
+            } else {
+                far = middle;
+            }
+        }
+        return Math.sqrt(near * far);
+    }
+
+    private boolean passes(double perSecond, Predicate<Trial> test) throws IOException, InterruptedException {
+        for (int i = 0; i < TRIES; i++) {
+            if (test.test(trials.run(perSecond, STEP, false))) {
                 return true;
             }
         }

@@ -18,6 +18,8 @@ final class Spell {
     long answered;
     long organicInSpan;
     long openInSpan;
+long slowInSpan;
+long badInSpan;
     long open;
 
     private final long spanStart;
@@ -63,6 +65,7 @@ final class Spell {
         answered++;
         if (inSpan(call)) {
             latencyMicros.recordValue(Math.max(0, now - attemptPlannedAt) / 1_000);
+slowInSpan += now - attemptPlannedAt > Trial.MOST_P99_MS * 1_000_000 ? 1 : 0;
         }
     }
 
@@ -70,6 +73,7 @@ final class Spell {
         open--;
         if (inSpan(call)) {
             openInSpan--;
+badInSpan += call.answer == null ? 1 : 0;
         }
     }
 

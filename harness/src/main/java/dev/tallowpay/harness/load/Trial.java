@@ -13,4 +13,17 @@ public record Trial(
         double goodShare,
         double p50Ms,
         double p99Ms,
-        boolean generatorLagged) {}
+        boolean generatorLagged) {
+    private static final double MOST_BAD_SHARE = 0.001;
+    private static final double MOST_SLOW_SHARE = 0.01;
+    static final long MOST_P99_MS = 50;
+
+    public boolean held() {
+        return !generatorLagged && goodShare >= 1 - MOST_BAD_SHARE && p99Ms <= MOST_P99_MS;
+    }
+
+    /** Whether a trial of so many requests can no longer be held, however its remaining ones fare. */
+    static boolean isLost(double requests, long bad, long slow) {
+        return bad > MOST_BAD_SHARE * requests || slow > MOST_SLOW_SHARE * requests;
+    }
+}

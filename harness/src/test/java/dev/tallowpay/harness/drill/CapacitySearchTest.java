@@ -15,7 +15,7 @@ class CapacitySearchTest {
     @ParameterizedTest
     @ValueSource(doubles = {700, 4_321, 80_000, 250_000})
     void endsJustUnderTheTrueCapacity(double capacity) throws Exception {
-        assertThat(find((rate, _) -> trial(rate, rate <= capacity, false))
+        assertThat(find((rate, _, _) -> trial(rate, rate <= capacity, false))
                         .orElseThrow()
                         .offeredPerS())
                 .isBetween(0.94 * capacity, capacity);
@@ -25,7 +25,7 @@ class CapacitySearchTest {
     void slowAnswersFromColdNodesDoNotEndTheSearch() throws Exception {
         int[] trials = {0};
         Optional<Trial> best =
-                find((rate, _) -> new Trial(rate, rate, rate <= 30_000 ? 1 : 0.5, 2, trials[0]++ < 5 ? 90 : 10, false));
+                find((rate, _, _) -> new Trial(rate, rate, rate <= 30_000 ? 1 : 0.5, 2, trials[0]++ < 5 ? 90 : 10, false));
 
         assertThat(best.orElseThrow().offeredPerS()).isBetween(28_000.0, 30_000.0);
     }
@@ -33,7 +33,7 @@ class CapacitySearchTest {
     @Test
     void aColdStartDoesNotSetTheCeiling() throws Exception {
         int[] trials = {0};
-        Optional<Trial> best = find((rate, _) -> trial(rate, ++trials[0] > 4 && rate <= 30_000, false));
+        Optional<Trial> best = find((rate, _, _) -> trial(rate, ++trials[0] > 4 && rate <= 30_000, false));
 
         assertThat(best.orElseThrow().offeredPerS()).isBetween(25_000.0, 30_000.0);
     }
@@ -41,14 +41,20 @@ class CapacitySearchTest {
     @Test
     void aRateThatHoldsOnlyBrieflyDoesNotCount() throws Exception {
         Optional<Trial> best =
-                find((rate, length) -> trial(rate, rate <= (length.equals(HOLD) ? 30_000 : 40_000), false));
+                find((rate, length, _) -> trial(rate, rate <= (length.equals(HOLD) ? 30_000 : 40_000), false));
 
         assertThat(best.orElseThrow().offeredPerS()).isBetween(25_000.0, 30_000.0);
     }
 
     @Test
-    void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
-        assertThat(find((rate, _) -> trial(rate, true, rate > 9_000))
+    void aFewUnluckyTrialsCostLittle() throws Exception {
+        int[] unlucky = {4};
+        Optional<Trial> best = find((rate, length, _) -> trial(rate, rate <= 60_000 && !(length.equals(HOLD) && unlucky[0]-- > 0), false));
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(0.8 * 60_000, 60_000.0);
+    }
+
+    @Test void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
+        assertThat(find((rate, _, _) -> trial(rate, true, rate > 9_000))
                         .orElseThrow()
                         .offeredPerS())
                 .isLessThanOrEqualTo(9_000);
@@ -56,11 +62,11 @@ class CapacitySearchTest {
 
     @Test
     void aClusterThatHoldsNothingHasNoCapacity() throws Exception {
-        assertThat(find((rate, _) -> trial(rate, false, false))).isEmpty();
+        assertThat(find((rate, _, _) -> trial(rate, false, false))).isEmpty();
     }
 
     private static Optional<Trial> find(CapacitySearch.Trials trials) throws Exception {
-        return new CapacitySearch(trials, 1).find(HOLD);
+        return new CapacitySearch(trials).find(HOLD);
     }
 
     private static Trial trial(double rate, boolean good, boolean lagged) {

@@ -34,7 +34,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
       - alert: SettlementLagging
-        expr: max by (group) (tallowpay_store_settlement_lag_seconds) > 30
+        expr: max by (group) (tallowpay_store_settlement_lag_seconds and on (instance) tallowpay_store_leader == 1) > 30
         for: 1m
         labels: {severity: page}
         annotations:

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -41,6 +43,10 @@ class CommandLineTest {
 
         tallowpay("up", "--dir", d).ok();
         assertThat(manifest(d)).isEqualTo(before);
+        assertThat(mode(d.resolve("cluster.json")))
+                .as("tools run as other users")
+                .isEqualTo("rw-r--r--");
+        assertThat(mode(d.resolve(before.get("token_key_file").asText()))).isEqualTo("rw-------");
         assertThat(tallowpay("up", "--dir", d, "--topology", "small").exitCode())
                 .isEqualTo(2);
 
@@ -56,6 +62,22 @@ class CommandLineTest {
         assertThat(tallowpay("status", "--dir", d).ok().lines().skip(1))
                 .hasSize(6)
                 .allMatch(line -> line.contains(" down "));
+    }
+
+    @Test
+    void upWaitsUntilEveryOneOfManyShardsTakesWrites() throws IOException {
+        int shards = 10;
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: %d}".formatted(3 * shards));
+
+        tallowpay("up", "--dir", dir.resolve("d"), "--topology", topology).ok();
+
+        Cluster cluster = Cluster.open(dir.resolve("d"));
+        assertThat(cluster.status(cluster.slots()).stream()
+                        .filter(NodeStatus::leader)
+                        .map(node -> node.slot().group())
+                        .distinct())
+                .hasSize(shards);
     }
 
     @Test
@@ -158,6 +180,10 @@ class CommandLineTest {
                 .slot("gateway-0")
                 .url()
                 .getPort();
+    }
+
+    private static String mode(Path file) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
     }
 
     private static JsonNode manifest(Path cluster) throws IOException {

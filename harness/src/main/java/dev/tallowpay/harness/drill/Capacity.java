@@ -33,7 +33,6 @@ public final class Capacity {
     private final Consumer<String> notes;
     private final List<Trial> trials = new ArrayList<>();
     private final Map<String, Double> cpuUsByTier = new LinkedHashMap<>();
-    
 
     private Capacity(Consumer<String> notes) {
         this.notes = notes;
@@ -74,7 +73,7 @@ public final class Capacity {
         Placing placing = Placing.alone(topology, out);
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
             stage.up(notes);
-            
+
             try (LoadGenerator generator = stage.generator(smooth(workload), 1, notes)) {
                 generator.preload();
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
@@ -87,7 +86,8 @@ public final class Capacity {
                             placing.part().drillLog(),
                             new DrillLog(
                                     "capacity",
-                                    PolicyName.COORDINATED.label(), stage.size(),
+                                    PolicyName.COORDINATED.label(),
+                                    stage.size(),
                                     "",
                                     List.of(),
                                     List.of(),
@@ -112,16 +112,15 @@ public final class Capacity {
             cpuUsByTier.put(tier.label(), (after[tier.ordinal()] - before[tier.ordinal()]) * 1e6 / requests);
         }
         trials.add(trial);
-        notes.accept("%,9.0f/s for %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s"
+        notes.accept("%,9.0f/s for %5s %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s"
                 .formatted(
                         rate,
+                        untilLost ? "up to" : "",
                         length.toMillis() / 1e3,
                         100 * trial.goodShare(),
                         trial.p99Ms(),
                         cpuUs(),
-                        trial.held()
-                                ? "held"
-                                : trial.generatorLagged() ? "the generator lagged" : "not held"));
+                        trial.held() ? "held" : trial.generatorLagged() ? "the generator lagged" : "not held"));
         return trial;
     }
 
@@ -139,7 +138,15 @@ public final class Capacity {
             }
         }
         Trial trial = best.orElse(new Trial(0, 0, 0, 0, 0, false));
-return new CapacityReport(verdict, voidCauses, history, Runtime.getRuntime().availableProcessors(), trial, cpuUs(), cpuUsByTier, trials);
+        return new CapacityReport(
+                verdict,
+                voidCauses,
+                history,
+                Runtime.getRuntime().availableProcessors(),
+                trial,
+                cpuUs(),
+                cpuUsByTier,
+                trials);
     }
 
     /** Capacity is that of the workload's requests, in its opening proportions, from well-behaved devices. */

@@ -1,11 +1,8 @@
 package dev.tallowpay.harness.drill;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.tallowpay.harness.check.Finding;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tallowpay.harness.check.Report;
-import dev.tallowpay.harness.check.Status;
 import dev.tallowpay.harness.load.Trial;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +17,10 @@ import java.util.Map;
 public record CapacityReport(
         Report.Verdict verdict,
         List<String> voidCauses,
-@JsonUnwrapped @JsonIncludeProperties({"policy", "devices", "nodes", "promises", "findings"}) Report history,
+
+        @JsonUnwrapped @JsonIncludeProperties({"policy", "devices", "nodes", "promises", "findings"})
+        Report history,
+
         int cores,
         @JsonUnwrapped Trial held,
         double serverCpuUsPerRequest,

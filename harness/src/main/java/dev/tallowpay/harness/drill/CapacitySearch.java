@@ -64,7 +64,8 @@ final class CapacitySearch {
         boolean upwards = passes(guess, Trial::held);
         double near = guess;
         double far = upwards ? guess * BRACKET : guess / BRACKET;
-        for (double stride = BRACKET; far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, Trial::held) == upwards; ) {
+        for (double stride = BRACKET;
+                far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, Trial::held) == upwards; ) {
             stride = Math.min(CLIMB, stride * stride);
             near = far;
             far = upwards ? far * stride : far / stride;

@@ -41,10 +41,14 @@ public final class Summary {
         return text.toString();
     }
 
-    public static String of(CapacityReport report) { StringBuilder text = new StringBuilder(findings(report.history().findings()));
+    public static String of(CapacityReport report) {
+        StringBuilder text = new StringBuilder(findings(report.history().findings()));
         text.append("%nCapacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
                 .formatted(
-                        report.held().offeredPerS(), report.cores(), report.held().p50Ms(), report.held().p99Ms(),
+                        report.held().offeredPerS(),
+                        report.cores(),
+                        report.held().p50Ms(),
+                        report.held().p99Ms(),
                         report.serverCpuUsPerRequest()));
         report.cpuUsPerRequestByTier().forEach((tier, micros) -> text.append(", %s %.1f".formatted(tier, micros)));
         return text.append(LINE)

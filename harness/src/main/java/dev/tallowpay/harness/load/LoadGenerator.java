@@ -91,7 +91,8 @@ public final class LoadGenerator implements AutoCloseable {
      * @param perSecond over all machines; the result is of this machine's share
      * @param untilLost whether to stop as soon as the trial can no longer be held
      */
-    public Trial trial(double perSecond, Duration duration, boolean untilLost) throws IOException, InterruptedException {
+    public Trial trial(double perSecond, Duration duration, boolean untilLost)
+            throws IOException, InterruptedException {
         Require.positive("a trial", duration);
         long from = System.nanoTime();
         long start = from + TRIAL_LEAD_IN.toNanos();
@@ -104,17 +105,20 @@ public final class LoadGenerator implements AutoCloseable {
             Rate rate = Rate.steady(perSecond * weight(streams.get(i)) / weights);
             session.play(i, new Arrivals.Poisson(rate), new Span(from, end, start, climb(from, start)), 1 + trials);
         }
-        double requests = perSecond * seconds(duration.toNanos()) / world.settings().parts();
+        double requests =
+                perSecond * seconds(duration.toNanos()) / world.settings().parts();
         boolean lost;
         do {
             Thread.sleep(Session.POLL_MILLIS);
-            lost = untilLost && Trial.isLost(requests, session.sum(spell -> spell.badInSpan), session.sum(spell -> spell.slowInSpan));
+            lost = untilLost
+                    && Trial.isLost(
+                            requests, session.sum(spell -> spell.badInSpan), session.sum(spell -> spell.slowInSpan));
         } while (!lost && System.nanoTime() < end);
         double seconds = seconds(Math.min(end, System.nanoTime()) - start);
         session.stop();
         session.drain();
         progress = session.progress();
-        
+
         long offered = session.sum(spell -> spell.organicInSpan);
         Histogram latency = session.merged(spell -> spell.latencyMicros);
         return new Trial(

@@ -18,8 +18,8 @@ final class Spell {
     long answered;
     long organicInSpan;
     long openInSpan;
-long slowInSpan;
-long badInSpan;
+    long slowInSpan;
+    long badInSpan;
     long open;
 
     private final long spanStart;
@@ -65,7 +65,7 @@ long badInSpan;
         answered++;
         if (inSpan(call)) {
             latencyMicros.recordValue(Math.max(0, now - attemptPlannedAt) / 1_000);
-slowInSpan += now - attemptPlannedAt > Trial.MOST_P99_MS * 1_000_000 ? 1 : 0;
+            slowInSpan += now - attemptPlannedAt > Trial.MOST_P99_MS * 1_000_000 ? 1 : 0;
         }
     }
 
@@ -73,7 +73,7 @@ slowInSpan += now - attemptPlannedAt > Trial.MOST_P99_MS * 1_000_000 ? 1 : 0;
         open--;
         if (inSpan(call)) {
             openInSpan--;
-badInSpan += call.answer == null ? 1 : 0;
+            badInSpan += call.answer == null ? 1 : 0;
         }
     }
 

@@ -8,12 +8,7 @@ package dev.tallowpay.harness.load;
  * @param generatorLagged whether the generator fell behind, so that the trial says nothing of the cluster
  */
 public record Trial(
-        double offeredPerS,
-        double goodputPerS,
-        double goodShare,
-        double p50Ms,
-        double p99Ms,
-        boolean generatorLagged) {
+        double offeredPerS, double goodputPerS, double goodShare, double p50Ms, double p99Ms, boolean generatorLagged) {
     private static final double MOST_BAD_SHARE = 0.001;
     private static final double MOST_SLOW_SHARE = 0.01;
     static final long MOST_P99_MS = 50;

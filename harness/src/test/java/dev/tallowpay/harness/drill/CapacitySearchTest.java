@@ -24,8 +24,8 @@ class CapacitySearchTest {
     @Test
     void slowAnswersFromColdNodesDoNotEndTheSearch() throws Exception {
         int[] trials = {0};
-        Optional<Trial> best =
-                find((rate, _, _) -> new Trial(rate, rate, rate <= 30_000 ? 1 : 0.5, 2, trials[0]++ < 5 ? 90 : 10, false));
+        Optional<Trial> best = find(
+                (rate, _, _) -> new Trial(rate, rate, rate <= 30_000 ? 1 : 0.5, 2, trials[0]++ < 5 ? 90 : 10, false));
 
         assertThat(best.orElseThrow().offeredPerS()).isBetween(28_000.0, 30_000.0);
     }
@@ -49,11 +49,13 @@ class CapacitySearchTest {
     @Test
     void aFewUnluckyTrialsCostLittle() throws Exception {
         int[] unlucky = {4};
-        Optional<Trial> best = find((rate, length, _) -> trial(rate, rate <= 60_000 && !(length.equals(HOLD) && unlucky[0]-- > 0), false));
+        Optional<Trial> best = find(
+                (rate, length, _) -> trial(rate, rate <= 60_000 && !(length.equals(HOLD) && unlucky[0]-- > 0), false));
         assertThat(best.orElseThrow().offeredPerS()).isBetween(0.8 * 60_000, 60_000.0);
     }
 
-    @Test void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
+    @Test
+    void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
         assertThat(find((rate, _, _) -> trial(rate, true, rate > 9_000))
                         .orElseThrow()
                         .offeredPerS())

@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,20 +36,22 @@ public final class SnapshotFetcher implements AutoCloseable {
     private static final int MAX_REPEATS = 20;
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
 
+    /** Is given the complete, synced folder and its index, and returns when it is done with it. */
+    @FunctionalInterface
+    public interface Installer {
+        void install(Path folder, long index) throws IOException, InterruptedException;
+    }
+
     private final Path folder;
     private final BiConsumer<Integer, ChunkRequest> peers;
-    private final ObjLongConsumer<Path> installer;
+    private final Installer installer;
     private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(4);
 
     private @Nullable Thread thread;
     private volatile int wantedSource;
 
-    /**
-     * Both callbacks run on the transfer's thread.
-     *
-     * @param installer is given the complete, synced folder and its index, and returns when it is done with it
-     */
-    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, ObjLongConsumer<Path> installer) {
+    /** Both callbacks run on the transfer's thread. */
+    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, Installer installer) {
         this.folder = folder;
         this.peers = peers;
         this.installer = installer;
@@ -101,7 +102,7 @@ public final class SnapshotFetcher implements AutoCloseable {
             last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0));
         }
         Folders.sync(folder);
-        installer.accept(folder, last.getIndex());
+        installer.install(folder, last.getIndex());
     }
 
     /** Returns the file's last chunk. */

@@ -8,14 +8,14 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -55,6 +55,7 @@ final class Applier {
     private final AtomicBoolean upkeepQueued = new AtomicBoolean();
 
     private volatile Progress progress;
+    private volatile boolean closing;
     private boolean closed;
     private boolean failed;
 
@@ -127,43 +128,62 @@ final class Applier {
 
     /** Blocks until the checkpoint is written, and returns its index. */
     long checkpoint(Path folder) throws IOException {
-        CompletableFuture<Long> index = new CompletableFuture<>();
-        execute(() -> {
-            try {
-                index.complete(state.checkpoint(folder));
-            } catch (IOException e) {
-                index.completeExceptionally(e);
-            }
-        });
-        try {
-            return index.join();
-        } catch (CompletionException e) {
-            throw new IOException("no checkpoint", e);
-        }
+        return await(() -> state.checkpoint(folder));
     }
 
-    /** Ignores a snapshot that the log has overtaken during the transfer, since that log may be gone by now. */
-    void restore(Path folder, long index, Consumer<Position> done) {
-        execute(() -> {
-            try {
-                if (index > state.appliedIndex()) {
-                    state.restore(folder);
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+    /**
+     * Blocks until the snapshot is installed, and tells {@code done} where the state then stands, before any later
+     * work. Ignores a snapshot that the log has overtaken during the transfer, since that log may be gone by now.
+     */
+    void restore(Path folder, long index, Consumer<Position> done) throws IOException {
+        await(() -> {
+            if (index > state.appliedIndex()) {
+                state.restore(folder, this::mayWaitForTheDisk);
             }
             progress = progressOf(state, true);
             done.accept(progress.applied());
+            return index;
         });
+    }
+
+    private boolean mayWaitForTheDisk() {
+        progress = new Progress(progress.applied(), progress.timeMillis(), progress.durableIndex(), false);
+        return !closing;
     }
 
     /** Work given after this is dropped. */
     void close(Runnable done) {
+        closing = true;
         execute(() -> {
             closed = true;
             state.close();
             done.run();
         });
+    }
+
+    /** Work that leaves the state as it was if the disk fails it. */
+    private interface DiskWork {
+        long run() throws IOException;
+    }
+
+    /** The wait can be interrupted, because after a close the work is never done. */
+    private long await(DiskWork work) throws IOException {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        execute(() -> {
+            try {
+                result.complete(work.run());
+            } catch (IOException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the replica is stopping");
+        }
     }
 
     /** A failure goes to the process's uncaught-exception handler, and nothing is applied on top of it. */

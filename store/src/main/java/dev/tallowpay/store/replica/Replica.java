@@ -81,7 +81,7 @@ public final class Replica implements Role {
         Writes writes = new Writes(node, raft, backlog, metrics);
         reads = new Reads(raft, backlog);
         intake = new Intake(raft, applier, writes, reads, backlog, loop, this::wake);
-        delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::post);
+        delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::postEvenIfClosed);
         Path transfers = settings.dataDir().resolve("snapshots");
         Folders.delete(transfers);
         Folders.create(transfers);
@@ -117,6 +117,14 @@ public final class Replica implements Role {
     /** Brings an event from another thread to the loop. */
     private void post(Runnable event) {
         loop.execute(() -> handle(event));
+    }
+
+    /** For the answers to what was being applied as the replica closed: the node stays until its calls are answered. */
+    private void postEvenIfClosed(Runnable event) {
+        loop.execute(() -> {
+            event.run();
+            wake();
+        });
     }
 
     private void handle(Runnable event) {

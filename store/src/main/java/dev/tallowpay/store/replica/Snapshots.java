@@ -7,7 +7,7 @@ import dev.tallowpay.raft.snapshot.SnapshotSource;
 import dev.tallowpay.raft.wire.Message;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,9 +37,16 @@ final class Snapshots implements AutoCloseable {
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
                 (fetched, index) -> {
-                    CompletableFuture<Position> installed = new CompletableFuture<>();
-                    applier.restore(fetched, index, installed::complete);
-                    installed.thenAcceptAsync(restored, loop).join();
+                    // Until the loop has heard of it, the transfer must count as under way, or another would begin.
+                    CountDownLatch heard = new CountDownLatch(1);
+                    applier.restore(
+                            fetched,
+                            index,
+                            position -> loop.execute(() -> {
+                                restored.accept(position);
+                                heard.countDown();
+                            }));
+                    heard.await();
                 });
     }
 

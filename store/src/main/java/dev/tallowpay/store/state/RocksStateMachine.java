@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** The state machine on RocksDB. Any method throws {@link StorageException} if stored data is damaged. */
 public final class RocksStateMachine implements StateMachine {
     private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
+
+    private static final Duration REOPEN_EVERY = Duration.ofMillis(500);
 
     /** Everything that a restore replaces. */
     private record Opened(Database database, Shard shard, Flusher flusher) implements AutoCloseable {
@@ -40,6 +45,7 @@ public final class RocksStateMachine implements StateMachine {
     private final MemoryBudget memory;
     private final StateMetrics metrics;
     private Opened opened;
+    private long appliedAtNanos = System.nanoTime();
     private boolean closed;
 
     RocksStateMachine(Path root, ShardId id, MemoryBudget memory, PrometheusRegistry registry) throws IOException {
@@ -64,6 +70,9 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public List<byte[]> apply(long index, long term, long logTimeMillis, List<byte[]> commands, boolean answer) {
         Shard shard = opened().shard();
+        if (logTimeMillis > shard.appliedTimeMillis()) {
+            appliedAtNanos = System.nanoTime();
+        }
         shard.beginEntry(index, term, logTimeMillis);
         List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
         for (byte[] command : commands) {
@@ -85,7 +94,9 @@ public final class RocksStateMachine implements StateMachine {
     public boolean maintain() {
         opened().flusher().poll();
         boolean hasRoom = opened.flusher().hasRoom();
-        metrics.update(opened.database().sizeBytes(), opened.shard().backlogs(), hasRoom);
+        // Log time moves only with entries, and there are none while every ledger is down.
+        long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
+        metrics.update(opened.database().sizeBytes(), opened.shard().backlogs(logTimeMillis), hasRoom);
         return hasRoom;
     }
 
@@ -117,7 +128,7 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public void restore(Path checkpoint) throws IOException {
+    public void restore(Path checkpoint, BooleanSupplier mayWait) throws IOException {
         Opened old = opened();
         // Opening would make an empty database of a folder that has none.
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {
@@ -127,8 +138,24 @@ public final class RocksStateMachine implements StateMachine {
         folder.replaceWith(checkpoint);
         closed = true;
         old.close();
-        opened = Opened.at(folder.settle(), id, memory);
+        opened = reopen(mayWait);
+        appliedAtNanos = System.nanoTime();
         closed = false;
+    }
+
+    /** The old state is gone and the new one has just been seen to open, so only the disk can be in the way. */
+    private Opened reopen(BooleanSupplier mayWait) {
+        while (true) {
+            try {
+                return Opened.at(folder.settle(), id, memory);
+            } catch (IOException e) {
+                if (!mayWait.getAsBoolean()) {
+                    throw new StorageException("stopped before the disk let a snapshot be opened", e);
+                }
+                LOG.log(Level.WARNING, "Cannot open the snapshot, and will try again: {0}", e.getMessage());
+                LockSupport.parkNanos(REOPEN_EVERY.toNanos());
+            }
+        }
     }
 
     @Override

@@ -109,8 +109,8 @@ final class Shard {
         return response.build();
     }
 
-    List<Backlog> backlogs() {
-        return outbox.backlogs(appliedTimeMillis());
+    List<Backlog> backlogs(long logTimeMillis) {
+        return outbox.backlogs(logTimeMillis);
     }
 
     /** Moves what is held as objects into the table. Call it between entries only. */

@@ -13,6 +13,8 @@ record StateFolder(Path root) {
         Files.createDirectories(root);
         Path live = root.resolve("db");
         if (Files.exists(replacement())) {
+            // The replacement must be sure to outlive a power loss before the old state goes.
+            Folders.sync(root);
             Folders.delete(live);
             Files.move(replacement(), live, StandardCopyOption.ATOMIC_MOVE);
         }
@@ -22,10 +24,9 @@ record StateFolder(Path root) {
         return live;
     }
 
-    /** The point of no return: from here on, {@link #settle} yields the checkpoint. */
+    /** The point of no return: from here on, {@link #settle} yields the checkpoint. If it throws, nothing has changed. */
     void replaceWith(Path checkpoint) throws IOException {
         Files.move(checkpoint, replacement(), StandardCopyOption.ATOMIC_MOVE);
-        Folders.sync(root);
     }
 
     private Path replacement() {

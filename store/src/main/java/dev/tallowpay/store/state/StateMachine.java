@@ -4,6 +4,7 @@ import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * What one replica of a shard stores. Commands and queries are serialized {@code StoreRequest}s, and
@@ -65,8 +66,11 @@ public interface StateMachine extends AutoCloseable {
     /**
      * Replaces the state with a checkpoint, taking over its folder, which must be on the same file
      * system and synced. A crash leaves either the old state or the new.
+     *
+     * @param mayWait asked whenever the disk fails once the old state is gone; if it says no, the replica must stop
+     * @throws IOException if the checkpoint cannot be opened, as on a full disk; the old state stays in use
      */
-    void restore(Path folder) throws IOException;
+    void restore(Path folder, BooleanSupplier mayWait) throws IOException;
 
     /** Makes everything applied durable, if the disk allows, and releases the folder. */
     @Override

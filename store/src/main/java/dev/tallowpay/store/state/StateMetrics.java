@@ -15,7 +15,7 @@ final class StateMetrics {
 
     StateMetrics(PrometheusRegistry registry) {
         backlog = gauge(registry, "outbox_sends", "Sends to other shards that are not acknowledged yet");
-        lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send, in log time");
+        lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send");
         disk = gauge(registry, "state_disk_bytes", "Size of the database's table files");
 
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -200,13 +201,7 @@ class ReplicaTest {
     @Test
     void anEmptyReplicaIsRebuiltFromASnapshotAndCanThenLead() throws IOException {
         TestReplica victim = shard.others(shard.leader()).getFirst();
-        AtomicInteger written = new AtomicInteger();
-        eventually().until(() -> {
-            shard.ask(increment("k" + written.incrementAndGet()));
-            return shard.replicas().stream()
-                    .noneMatch(replica ->
-                            Files.exists(shard.dataDir(replica.self()).resolve("log/0000000000000001.log")));
-        });
+        AtomicInteger written = outgrowTheLog();
         victim.stop();
         Folders.delete(shard.dataDir(victim.self()));
 
@@ -231,6 +226,56 @@ class ReplicaTest {
         });
 
         assertThat(shard.count()).isEqualTo(written.get());
+    }
+
+    @Test
+    void aSnapshotThatCannotBeInstalledIsFetchedAgain() {
+        TestReplica victim = shard.others(shard.leader()).getFirst();
+        AtomicInteger installs = new AtomicInteger();
+        victim.beforeState = method -> {
+            if (method.equals("restore") && installs.incrementAndGet() == 1) {
+                throw new IOException("No space left on device");
+            }
+        };
+        victim.isolated = true;
+        outgrowTheLog();
+        victim.isolated = false;
+
+        eventually().until(() -> victim.status("applied").equals(shard.leader().status("applied")));
+        assertThat(installs).hasValueGreaterThan(1);
+    }
+
+    @Test
+    void aReplicaStoppedInTheMiddleOfAnApplyAnswersItsCallers() {
+        TestReplica leader = shard.leader();
+        CompletableFuture<Boolean> applying = new CompletableFuture<>();
+        CompletableFuture<Boolean> gaveUpWaiting = new CompletableFuture<>();
+        leader.beforeState = method -> {
+            if (method.equals("apply")) {
+                applying.complete(true);
+                gaveUpWaiting.join();
+            }
+        };
+        CompletableFuture<Reply> write = leader.call(increment("k"), AMPLE);
+        applying.join();
+
+        CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(() -> gaveUpWaiting.complete(true));
+        leader.stop();
+
+        assertThat(write).as("a node exits only once every call is answered").isCompleted();
+        assertCountMatches(List.of(write.join()));
+    }
+
+    /** Writes until no replica that is in touch has the log's beginning, and returns how many writes that took. */
+    private AtomicInteger outgrowTheLog() {
+        AtomicInteger written = new AtomicInteger();
+        eventually().until(() -> {
+            shard.ask(increment("k" + written.incrementAndGet()));
+            return shard.replicas().stream()
+                    .noneMatch(replica -> !replica.isolated
+                            && Files.exists(shard.dataDir(replica.self()).resolve("log/0000000000000001.log")));
+        });
+        return written;
     }
 
     private void assertCountMatches(List<Reply> replies) {

@@ -26,9 +26,13 @@ import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.state.RocksStateMachine;
+import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +49,13 @@ final class TestReplica implements Node {
     volatile boolean isolated;
     volatile boolean diskFull;
     volatile WorkObserver observer = WorkObserver.NONE;
+
+    /** Runs on the apply thread before each call of the state machine, and may hold it up or fail it. */
+    volatile StateHook beforeState = _ -> {};
+
+    interface StateHook {
+        void before(String method) throws IOException;
+    }
 
     private final RpcNode node;
     private final CompletableFuture<Service> handler = new CompletableFuture<>();
@@ -75,11 +86,24 @@ final class TestReplica implements Node {
             return Replica.start(
                     this,
                     new StoreSettings(dataDir, disk, Witnesses.ALL),
-                    RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics()),
+                    hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private StateMachine hooked(StateMachine state) {
+        InvocationHandler calls = (_, method, arguments) -> {
+            beforeState.before(method.getName());
+            try {
+                return method.invoke(state, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        };
+        return (StateMachine)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {StateMachine.class}, calls);
     }
 
     boolean serving() {

@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -59,13 +60,8 @@ class FullDiskTest {
         Path ballast = Path.of(args[0], "ballast");
         try (Replica replica = new Replica(Path.of(args[0], "state"), 0, 1)) {
             StateMachine state = replica.state();
-            assertThatThrownBy(() -> {
-                        while (true) {
-                            Files.write(
-                                    ballast, new byte[1 << 20], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-                        }
-                    })
-                    .hasMessageContaining("No space left");
+            fill(ballast);
+
             while (state.maintain()) {
                 assertThat(state.appliedIndex())
                         .as("memory must not fill instead")
@@ -88,7 +84,50 @@ class FullDiskTest {
                 assertThat(replica.find("o", page(0, position, 1)).getEntriesList())
                         .containsExactly(ENTRY);
             }
+            installsASnapshotOnceThereIsRoom(replica, Path.of(args[0]), ballast);
         }
+    }
+
+    private static void installsASnapshotOnceThereIsRoom(Replica replica, Path disk, Path ballast) throws IOException {
+        StateMachine state = replica.state();
+        Path snapshot = disk.resolve("snapshot");
+        long index = state.checkpoint(snapshot);
+        credit(replica);
+
+        fill(ballast);
+        assertThatThrownBy(() -> state.restore(snapshot, () -> false)).isInstanceOf(IOException.class);
+        assertThat(replica.balance("o")).as("the old state").isEqualTo(index + 1);
+        Files.delete(ballast);
+
+        // A mount point cannot be deleted, so this fails the disk just after the point of no return.
+        String obstacle =
+                Files.createDirectory(disk.resolve("state/db/obstacle")).toString();
+        assertThat(run("mount", "-t", "tmpfs", "tmpfs", obstacle)).isTrue();
+        state.restore(snapshot, () -> run("umount", obstacle));
+        assertThat(replica.balance("o")).isEqualTo(index);
+    }
+
+    private static boolean run(String... command) {
+        try {
+            return new ProcessBuilder(command)
+                            .inheritIO()
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue()
+                    == 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void fill(Path ballast) {
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        Files.write(ballast, new byte[1 << 20], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                    }
+                })
+                .hasMessageContaining("No space left");
     }
 
     private static void credit(Replica replica) {

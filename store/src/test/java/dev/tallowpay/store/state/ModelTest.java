@@ -49,7 +49,7 @@ class ModelTest {
                     case 0 -> replica.reopen();
                     case 1, 2 -> {
                         if (Files.exists(checkpoint)) {
-                            replica.state().restore(checkpoint);
+                            replica.state().restore(checkpoint, () -> false);
                             catchUp(replica.state(), log);
                         } else {
                             assertThat(replica.state().checkpoint(checkpoint)).isEqualTo(log.size());

@@ -70,9 +70,9 @@ class RecoveryTest {
             other.applyEntry(List.of());
             other.state().checkpoint(root.resolve("foreign"));
 
-            assertThatThrownBy(() -> replica.state().restore(root.resolve("foreign")))
+            assertThatThrownBy(() -> replica.state().restore(root.resolve("foreign"), () -> false))
                     .hasMessageContaining("shard 1 of 2");
-            assertThatThrownBy(() -> replica.state().restore(Files.createDirectory(root.resolve("empty"))))
+            assertThatThrownBy(() -> replica.state().restore(Files.createDirectory(root.resolve("empty")), () -> false))
                     .hasMessageContaining("not a checkpoint");
             assertThat(replica.balance("all")).isEqualTo(2);
         }

@@ -12,6 +12,7 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ final class Replica implements AutoCloseable {
     private final Path folder;
     private final ShardId id;
     private final MemoryBudget memory;
+    private PrometheusRegistry metrics = new PrometheusRegistry();
     private StateMachine state;
     private long nowMillis;
 
@@ -75,6 +77,14 @@ final class Replica implements AutoCloseable {
         return find(owner, count(total(0, 0))).getNumber();
     }
 
+    double gauge(String name) {
+        state.maintain();
+        return ((GaugeSnapshot) metrics.scrape(name::equals).get(0))
+                .getDataPoints()
+                .getFirst()
+                .getValue();
+    }
+
     void reopen() throws IOException {
         state.close();
         state = open();
@@ -86,7 +96,8 @@ final class Replica implements AutoCloseable {
     }
 
     private StateMachine open() throws IOException {
-        return new RocksStateMachine(folder, id, memory, new PrometheusRegistry());
+        metrics = new PrometheusRegistry();
+        return new RocksStateMachine(folder, id, memory, metrics);
     }
 
     static StoreResponse response(byte[] answer) {

@@ -15,6 +15,7 @@ import static dev.tallowpay.store.state.Build.text;
 import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Backlog;
@@ -90,6 +91,14 @@ class SettlementTest {
     }
 
     /** An idle leader's log time runs on unrecorded, and its next term resumes from the last entry. */
+    @Test
+    void theLagGrowsWhileNothingIsWritten(@TempDir Path folder) throws IOException {
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.decide(transaction(PAYER, applying().addSends(send(PAYEES.get(1), add(total(0, 0), 1)))));
+            await().until(() -> source.gauge("tallowpay_store_settlement_lag_seconds") >= 0.3);
+        }
+    }
+
     @Test
     void aLeaseAndARankDoNotOutliveTheTermThatTheyWereTimedIn(@TempDir Path folder) throws IOException {
         try (Replica source = new Replica(folder, 0, 3)) {

@@ -9,6 +9,7 @@ import urllib.request
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -25,6 +26,7 @@ class Node:
     url: str
     group: int | None
     data_dir: Path
+    authority: Path
 
     def admin(self, path: str, timeout_s: float = 1.0) -> str | None:
         """The page, or None if the node does not answer 200."""
@@ -52,29 +54,17 @@ def shell(*command: str | Path, stdin: str = "") -> str:
     return done.stdout
 
 
-class Cluster:
-    def __init__(self, tree: Path, folder: Path, topology: Path) -> None:
-        self._launcher = tree / "tallowpay"
+class Listing:
+    """What a cluster's folder says, on any machine that has a copy of it."""
+
+    def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.nodes: list[Node] = []
-        self._pids: dict[str, int] = {}
-        self.command("init", "--topology", str(topology))
-
-    def command(self, name: str, *arguments: str) -> None:
-        shell(self._launcher, name, "--dir", self.folder, *arguments)
-
-    def up(self) -> None:
-        self.command("up")
-        self._read()
-
-    def start(self, nodes: list[Node]) -> None:
-        self.command("start", *(node.name for node in nodes))
         self._read()
 
     def _read(self) -> None:
         listing = json.loads((self.folder / "cluster.json").read_text())
         self.token_key = (self.folder / listing["token_key_file"]).read_bytes()
-        self._pids = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
+        self._pids: dict[str, int] = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
         self.nodes = [
             Node(
                 n["name"],
@@ -83,12 +73,39 @@ class Cluster:
                 n.get("url", ""),
                 n.get("group"),
                 self.folder / n.get("data_dir", ""),
+                self.folder / "tls" / "ca.pem",
             )
             for n in listing["nodes"]
         ]
 
     def tier(self, tier: str) -> list[Node]:
         return [node for node in self.nodes if node.tier == tier]
+
+    def watched_nodes(self) -> list[Node]:
+        """None, if the admin ports listen on the loopback of other machines."""
+        gateway = self.tier("gateway")[0]
+        in_reach = urlsplit(gateway.admin_url).hostname == urlsplit(gateway.url).hostname
+        return self.nodes if in_reach else []
+
+
+class Cluster(Listing):
+    """One that the audit starts on this machine, from the build in `tree`."""
+
+    def __init__(self, tree: Path, folder: Path, topology: Path) -> None:
+        self.tree = tree
+        shell(tree / "tallowpay", "init", "--dir", folder, "--topology", topology)
+        self.folder, self.nodes = folder, []
+
+    def command(self, name: str, *arguments: str) -> None:
+        shell(self.tree / "tallowpay", name, "--dir", self.folder, *arguments)
+
+    def up(self) -> None:
+        self.command("up")
+        self._read()
+
+    def start(self, nodes: list[Node]) -> None:
+        self.command("start", *(node.name for node in nodes))
+        self._read()
 
     def group(self, group: int) -> list[Node]:
         return [node for node in self.nodes if node.group == group]

@@ -1,26 +1,19 @@
 """Starts a cluster and the load, plays the rounds, and leaves the record in a folder."""
 
-import json
-import multiprocessing
-import resource
 import shutil
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from audit import probes
-from audit.cluster import Cluster, Void, port_of, shell
+from audit.cluster import Cluster, Void, shell
 from audit.faults.disks import Disk
 from audit.faults.network import Network
 from audit.faults.rounds import ROUNDS
 from audit.faults.stage import Stage
-from audit.goodput import HOLD_S, RECOVERY_LIMIT_S, Goodput, Tally
-from audit.load.worker import Assignment, work
-from audit.record import Clock, write_lines
-from audit.scraper import Scraper
+from audit.goodput import HOLD_S, RECOVERY_LIMIT_S, Goodput
+from audit.record import Clock
+from audit.traffic import Load, Traffic
 
-WARM_UP_S = 13
-RATE_PER_WORKER = 600
 ZONES = 3
 STORE_NODES = 6
 
@@ -30,10 +23,10 @@ class Plan:
     tree: Path
     scratch: Path
     out: Path
-    seed: int
-    rate_per_s: int
+    load: Load
     rounds: list[str]
     isolated: bool
+    earlier_tree: Path | None
 
 
 class Conductor:
@@ -41,15 +34,14 @@ class Conductor:
         self._plan = plan
         self._clock = Clock(time.monotonic())
         topology = Path(__file__).with_name("topology.yaml")
-        self._cluster = Cluster(plan.tree, plan.scratch / "cluster", topology)
-        self._lacking: dict[str, str] = {}
+        self._cluster = Cluster(plan.earlier_tree or plan.tree, plan.scratch / "cluster", topology)
+        self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
         self._skipped: dict[str, str] = {}
         self._exited: list[str] = []
 
     def run(self) -> None:
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        stage = Stage(self._cluster, self._network(), self._disks(), self._clock, self._plan.seed)
+        seed = self._plan.load.seed
+        stage = Stage(self._cluster, self._network(), self._disks(), self._clock, seed)
         try:
             self._cluster.up()
             self._under_load(stage)
@@ -61,11 +53,10 @@ class Conductor:
         try:
             if not self._plan.isolated:
                 raise Void("this user cannot make a network namespace")
-            shell("ip", "link", "set", "lo", "up")
             return Network(self._cluster)
         except (Void, FileNotFoundError) as cause:
             self._lacking["network"] = "needs nft and a network namespace"
-            self._say(str(cause).strip())
+            self._clock.say(str(cause).strip())
             return None
 
     def _disks(self) -> list[Disk]:
@@ -75,7 +66,7 @@ class Conductor:
             disks = [Disk(self._plan.scratch / f"disk-{zone}") for zone in range(ZONES)]
         except (Void, FileNotFoundError) as cause:
             self._lacking["disks"] = "needs root, mkfs.ext4 and loop devices"
-            self._say(str(cause).strip())
+            self._clock.say(str(cause).strip())
             return []
         for index in range(STORE_NODES):
             folder = disks[index % ZONES].root / f"store-{index}"
@@ -85,56 +76,41 @@ class Conductor:
         return disks
 
     def _under_load(self, stage: Stage) -> None:
-        plan, cluster = self._plan, self._cluster
-        ports = {node.name: port_of(node.url) for node in cluster.tier("gateway")}
-        forking = multiprocessing.get_context("fork")
-        stop = forking.Event()
-        count = -(-plan.rate_per_s // RATE_PER_WORKER)
-        shared = plan.seed, plan.rate_per_s / count, ports, cluster.token_key, self._clock, plan.out
-        jobs = [Assignment(f"w{i}", *shared, Tally(), forking.Event(), stop) for i in range(count)]
-        workers = [forking.Process(target=work, args=(job,), daemon=True) for job in jobs]
-        for worker in workers:
-            worker.start()
-        if not all(job.trading.wait(90) for job in jobs):
-            raise Void("the market did not open")
-        scraper = Scraper(cluster.nodes, self._clock)
-        scraper.start()
-        time.sleep(WARM_UP_S)
-        write_lines(plan.out / "probes.jsonl", probes.run(cluster, self._clock))
-        goodput = Goodput([job.tally for job in jobs], self._clock.now())
+        plan = self._plan
+        traffic = Traffic(self._cluster, plan.load, self._clock, plan.out)
+        goodput = traffic.start()
         interrupted = ""
         try:
             for name in plan.rounds:
                 self._play(name, stage, goodput)
+                if self._cluster.tree != plan.tree:
+                    self._upgrade(stage, goodput)
         except Void as cause:
             # What was acknowledged so far must still be there.
             interrupted = f"{stage.round}: {cause}"
-            cluster.up()
-        write_lines(plan.out / "samples.jsonl", scraper.finish())
-        write_lines(plan.out / "faults.jsonl", stage.log)
-        summary = {
-            "seed": plan.seed,
-            "stopped": self._clock.now(),
-            "skipped": self._skipped,
-            "exited": self._exited,
-            "interrupted": interrupted,
-        }
-        (plan.out / "run.json").write_text(json.dumps(summary))
-        stop.set()
-        self._say("reading everything back")
-        for worker in workers:
-            worker.join(180)
-            if worker.exitcode != 0:
-                raise Void("a load process did not finish")
+            self._cluster.up()
+        remarks = {"skipped": self._skipped, "exited": self._exited, "interrupted": interrupted}
+        traffic.finish(stage.log, remarks)
+
+    def _upgrade(self, stage: Stage, goodput: Goodput) -> None:
+        """The earlier build is killed under load, so the new one has its log to replay."""
+        self._clock.say("upgrade")
+        stage.round = "upgrade"
+        with stage.down("crash", self._cluster.nodes):
+            self._cluster.tree = self._plan.tree
+        self._settle(stage, goodput)
 
     def _play(self, name: str, stage: Stage, goodput: Goodput) -> None:
         if reason := self._lacking.get(ROUNDS[name].needs):
             self._skipped[name] = reason
-            self._say(f"{name} is skipped: it {reason}")
+            self._clock.say(f"{name} is skipped: it {reason}")
             return
-        self._say(name)
+        self._clock.say(name)
         stage.round = name
         ROUNDS[name].play(stage)
+        self._settle(stage, goodput)
+
+    def _settle(self, stage: Stage, goodput: Goodput) -> None:
         end = stage.log[-1].end
         time.sleep(HOLD_S)
         while (now := self._clock.now()) < end + RECOVERY_LIMIT_S + HOLD_S + 1:
@@ -142,8 +118,5 @@ class Conductor:
                 break
             time.sleep(0.2)
         if dead := [node for node in self._cluster.nodes if not self._cluster.running(node)]:
-            self._exited += [f"{node.name} exited by itself in {name}" for node in dead]
+            self._exited += [f"{node.name} exited by itself in {stage.round}" for node in dead]
             self._cluster.start(dead)
-
-    def _say(self, message: str) -> None:
-        print(f"{self._clock.now():6.1f} s  {message}", flush=True)

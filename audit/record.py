@@ -23,6 +23,9 @@ class Clock:
     def now(self) -> float:
         return round(time.monotonic() - self.origin, 4)
 
+    def say(self, message: str) -> None:
+        print(f"{self.now():6.1f} s  {message}", flush=True)
+
 
 @dataclass
 class Attempt:
@@ -34,10 +37,11 @@ class Attempt:
     status: int = SILENT
     headers: dict[str, str] = field(default_factory=dict)
     body: str = ""
+    breach: str = ""
 
     @property
     def outcome(self) -> str:
-        return "unknown" if self.status == SILENT else self.headers.get("outcome", "")
+        return self.headers.get("outcome", "unknown" if self.status == SILENT else "")
 
     @property
     def definite(self) -> bool:

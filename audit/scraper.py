@@ -30,8 +30,8 @@ class Scraper(threading.Thread):
     def run(self) -> None:
         last: dict[str, float] = {}
         totals: Counter[str] = Counter()
-        with ThreadPoolExecutor(len(self._nodes)) as pool:
-            while not self._finished.wait(0.5):
+        with ThreadPoolExecutor(len(self._nodes) or 1) as pool:
+            while self._nodes and not self._finished.wait(0.5):
                 start = self._clock.now()
                 counts = list(pool.map(_received, self._nodes))
                 for node, count in zip(self._nodes, counts):

@@ -36,7 +36,7 @@ def _judge_tier(history: History, tier: str, finding: Finding) -> float:
             # Counters are read at some time within a sample; the base covers all of that time.
             base = bisect_left(organic, last.end) - bisect_left(organic, first.start)
             if last.start - first.start >= 1 and base >= LEAST_ORGANIC_CALLS:
-                if _counts_on_time(history, tier, first, last):
+                if _counts_on_time(history, tier, first, last) and _alone(history, first, last):
                     ratio = (last.received.get(tier, 0) - first.received.get(tier, 0)) / base
                     worst = max(worst, ratio)
                     what = f"{tier}: {ratio:.3f} x {base} from {first.start:.1f} to {last.end:.1f}"
@@ -44,6 +44,12 @@ def _judge_tier(history: History, tier: str, finding: Finding) -> float:
                     finding.require(ratio <= LIMIT, what, starved=starved)
                 break
     return worst
+
+
+def _alone(history: History, first: Sample, last: Sample) -> bool:
+    """Ballast is traffic that the record does not have."""
+    ballast = (fault for fault in history.faults if fault.kind == "ballast")
+    return not any(fault.start <= last.end and first.start <= fault.end for fault in ballast)
 
 
 def _counts_on_time(history: History, tier: str, first: Sample, last: Sample) -> bool:

@@ -1,8 +1,12 @@
 """The form of every answer: its status, outcome, hints and problem document."""
 
+from pathlib import Path
+
 from audit.checks.finding import Finding
 from audit.checks.history import History
-from audit.record import BUSY_STATUSES, SILENT, WRITES, Attempt, read_lines
+from audit.load.devices import PATIENCE_S
+from audit.load.wire import CONNECT_LIMIT_S
+from audit.record import BUSY_STATUSES, SILENT, WRITES, Attempt, Call, read_lines
 
 _OUTCOMES = {200: {"applied"}, 201: {"applied"}, 429: {"refused"}}
 _OUTCOMES |= {status: {"not_applied"} for status in (402, 409, 410)}
@@ -26,13 +30,27 @@ _CODES = {
     503: {"overloaded", "stalled", "unavailable", "order_not_settled"},
     504: {"expired"},
 }
+_TOPICS = {
+    "bad_input": "bad input and limits",
+    "isolation": "a caller sees and spends only its own",
+    "limits": "trials: limits of carts, money and slow senders",
+    "http1": "trials: HTTP/1.1 framing and pipelining",
+    "http2": "trials: HTTP/2 errors, flow control and cancels",
+    "drain": "trials: a stopping gateway answers what it began",
+    "prices": "trials: a price reaches each pricing node in 1 s",
+    "health": "trials: probes stay green through a stall",
+}
+DEFAULT_PATIENCE_S = 30
 
 
 def answers(history: History) -> list[Finding]:
     form = Finding("answers: status, Outcome and problem document", "answers")
     hints = Finding("hints on every 429, 503 and 504", "answers")
+    booked = Finding("no retry is booked beyond the caller's patience", "tickets")
     for call in history.calls + history.final:
         for attempt in call.attempts:
+            if attempt.breach:
+                form.require(False, f"the gateway broke HTTP/2: {attempt.breach}", call)
             if attempt.status == SILENT:
                 continue
             fits = attempt.status in _STATUSES.get(call.kind, {200}) | BUSY_STATUSES
@@ -42,7 +60,15 @@ def answers(history: History) -> list[Finding]:
             form.require(fits and echoed and _documented(attempt), "a wrong answer", call)
             if attempt.status in BUSY_STATUSES:
                 hints.require(_hinted(attempt), "no hint", call, attempt.headers)
-    return [form, hints]
+            if "retry-ticket" in attempt.headers:
+                booked.require(_within_patience(call, attempt), "too late", call, attempt.headers)
+    return [form, hints, booked]
+
+
+def _within_patience(call: Call, attempt: Attempt) -> bool:
+    left_s = DEFAULT_PATIENCE_S if call.stock else call.planned + PATIENCE_S - attempt.sent
+    # Patience-Ms is worked out before the wait for a connection, at each of two gateways.
+    return int(attempt.headers["retry-after-ms"]) / 1000 <= left_s + 2 * CONNECT_LIMIT_S
 
 
 def _documented(attempt: Attempt) -> bool:
@@ -61,12 +87,10 @@ def _hinted(attempt: Attempt) -> bool:
     return seconds.isdigit() and int(seconds) >= 1 and millis.isdigit()
 
 
-def probes(history: History) -> list[Finding]:
-    findings = {
-        "bad_input": Finding("bad input and limits", "requests"),
-        "isolation": Finding("a caller sees and spends only its own", "requests"),
-    }
-    for probe in read_lines(history.folder / "probes.jsonl"):
-        lines = f"expected {probe['expected']}", f"got {probe['got']}"
-        findings[probe["topic"]].require(probe["held"], probe["request"], *lines)
+def probes(folder: Path) -> list[Finding]:
+    findings = {topic: Finding(name, "probes") for topic, name in _TOPICS.items()}
+    for path in folder.glob("probes*.jsonl"):
+        for probe in read_lines(path):
+            lines = f"expected {probe['expected']}", f"got {probe['got']}"
+            findings[probe["topic"]].require(probe["held"], probe["request"], *lines)
     return list(findings.values())

@@ -1,22 +1,29 @@
-"""Balances read during the run: each is one that the account had, and is recent enough."""
+"""Balances and ends of feeds read during the run: the account had each, and recently enough."""
 
 from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 
-from audit.checks.books import Books
+from audit.checks.books import Books, cursor_of
 from audit.checks.finding import Finding
 from audit.checks.history import History
-from audit.checks.keys import Keys
+from audit.checks.keys import Effect, Keys
+from audit.record import Call, Json
 
 SETTLEMENT_LIMIT_S = 1.0
 
+# An event's type, and its order or else its amount.
+Likeness = tuple[str, object]
 
-class _Progress:
-    """How far into an account's events the orders known at each time reach."""
 
-    def __init__(self, known_and_sequence: list[tuple[float, int]]) -> None:
-        ordered = sorted(known_and_sequence)
+class Progress:
+    """How far into an account's events the transfers known at each time must reach."""
+
+    def __init__(self, events: list[Json], known: dict[Likeness, list[float]]) -> None:
+        # Of transfers that look alike, n known ones reach at least to the nth event.
+        times = {likeness: sorted(when, reverse=True) for likeness, when in known.items()}
+        pending = [(times.get(_likeness(event), []), event["sequence"]) for event in events]
+        ordered = sorted((when.pop(), sequence) for when, sequence in pending if when)
         self._times = [time for time, _ in ordered]
         self._reach = list(accumulate((sequence for _, sequence in ordered), max, initial=0))
 
@@ -24,26 +31,63 @@ class _Progress:
         return self._reach[bisect_left(self._times, time)]
 
 
-def balances(history: History, books: Books, keys: Keys) -> list[Finding]:
-    fresh = Finding("balances: none misses an acknowledged checkout", "reads")
-    settled = Finding("settlement within 1 s when healthy", "reads of merchants' balances")
-    known = {e.order_id: e.known for e in keys.effects if e.call.kind == "checkout"}
+def _likeness(event: Json) -> Likeness:
+    return event["type"], event.get("order_id") or abs(event["change"])
+
+
+def _transfer(effect: Effect, payers: dict[str, str]) -> tuple[str, Likeness] | None:
+    """The payee, and what both parties' events look like."""
+    body = effect.call.body or {}
+    if effect.call.kind == "checkout" and effect.order_id:
+        return "merchant:" + body["merchant"], ("order", effect.order_id)
+    if effect.call.kind == "refund":
+        return payers.get(body["order_id"], ""), ("refund", body["order_id"])
+    if effect.call.kind == "top_up":
+        return "shopper:" + body["shopper"], ("top_up", body["amount"])
+    return None
+
+
+class Accounts:
+    """Each owner's progress through its own payments, and through credits from others."""
+
+    def __init__(self, books: Books, keys: Keys) -> None:
+        checkouts = (effect for effect in keys.effects if effect.call.kind == "checkout")
+        payers = {str(effect.order_id): effect.call.caller for effect in checkouts}
+        paid: dict[str, dict[Likeness, list[float]]] = defaultdict(lambda: defaultdict(list))
+        got: dict[str, dict[Likeness, list[float]]] = defaultdict(lambda: defaultdict(list))
+        for effect in keys.effects:
+            if transfer := _transfer(effect, payers):
+                payee, likeness = transfer
+                paid[effect.call.caller][likeness].append(effect.known)
+                got[payee][likeness].append(effect.known)
+        self.debits = {owner: Progress(es, paid[owner]) for owner, es in books.events.items()}
+        self.credits = {owner: Progress(es, got[owner]) for owner, es in books.events.items()}
+
+
+def balances(history: History, books: Books, accounts: Accounts) -> list[Finding]:
+    fresh = Finding("balances and feeds miss no acknowledged payment", "reads")
+    settled = Finding("settlement within 1 s when healthy", "reads")
     reads = defaultdict(list)
     for call in history.calls:
-        if call.kind == "account" and call.succeeded:
+        if call.succeeded and call.caller in accounts.debits and _shows_the_end(call):
             reads[call.caller].append(call)
     for owner, calls in reads.items():
-        orders = [e for e in books.events[owner] if e["type"] == "order" and e["order_id"] in known]
-        progress = _Progress([(known[e["order_id"]], e["sequence"]) for e in orders])
         latest = {balance: i for i, balance in enumerate(books.running_balances(owner))}
         for call in calls:
-            read = call.attempts[-1]
-            position = latest.get(call.result()["balance"], -1)
-            needed = progress.before(read.sent) if owner.startswith("shopper:") else 0
+            read, result = call.attempts[-1], call.result()
+            if call.kind == "account":
+                position = latest.get(result["balance"], -1)
+            else:
+                position = cursor_of(call) + len(result["events"])
+            needed = accounts.debits[owner].before(read.sent)
             fresh.require(position >= needed, f"at event {position}, not {needed}", call)
             due = read.sent - SETTLEMENT_LIMIT_S
-            if owner.startswith("merchant:") and history.healthy(due, read.ended):
-                arrived = position >= progress.before(due)
+            if history.healthy(due, read.ended):
+                arrived = position >= accounts.credits[owner].before(due)
                 starved = not arrived and history.starved(due, read.ended)
                 settled.require(arrived, "a credit is over 1 s late", call, starved=starved)
     return [fresh, settled]
+
+
+def _shows_the_end(read: Call) -> bool:
+    return read.kind == "account" or (read.kind == "events" and not read.result()["more"])

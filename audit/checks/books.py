@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import accumulate
+from urllib.parse import parse_qs, urlsplit
 
 from audit.checks.finding import Finding
 from audit.checks.history import History
@@ -104,6 +105,11 @@ def conservation(books: Books) -> Finding:
     return finding
 
 
+def cursor_of(read: Call) -> int:
+    """A cursor is a position among the owner's events."""
+    return int(parse_qs(urlsplit(read.path).query).get("after", ["0"])[0])
+
+
 def feeds(history: History, books: Books) -> Finding:
     finding = Finding("events and orders: in order, no gap or repeat", "lists and pages")
     for owner, events in books.events.items():
@@ -116,5 +122,6 @@ def feeds(history: History, books: Books) -> Finding:
         if call.kind in ("events", "orders") and call.succeeded:
             page = call.result()[call.kind]
             whole = (books.events if call.kind == "events" else books.orders)[call.caller]
-            finding.require(page == whole[: len(page)], "a page was later rewritten", call)
+            start = cursor_of(call)
+            finding.require(page == whole[start : start + len(page)], "a page differs", call)
     return finding

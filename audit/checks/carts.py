@@ -5,7 +5,7 @@ from collections import defaultdict
 from audit.checks.finding import Finding
 from audit.checks.history import History
 from audit.checks.keys import Effect, Keys
-from audit.record import Attempt
+from audit.record import Attempt, Call
 
 
 def carts(history: History, keys: Keys) -> Finding:
@@ -19,7 +19,7 @@ def carts(history: History, keys: Keys) -> Finding:
             edits[call.caller][tuple(call.path.split("/")[-2:])].append(effect)
     in_doubt = {call.caller for call in keys.unresolved}
     for call in history.calls + history.final:
-        if call.kind == "cart" and call.succeeded and call.caller not in in_doubt:
+        if _shows_cart(call) and call.caller not in in_doubt:
             cart: dict[tuple[str, ...], int]
             cart = {(i["merchant"], i["sku"]): i["quantity"] for i in call.result()["items"]}
             for line in cart.keys() | edits[call.caller].keys():
@@ -29,6 +29,12 @@ def carts(history: History, keys: Keys) -> Finding:
                 lines = [call, *(effect.call for effect in effects[-4:])]
                 finding.require(least <= cart.get(line, 0) <= most, what, *lines)
     return finding
+
+
+def _shows_cart(call: Call) -> bool:
+    """A removal answers with the cart that is left; its replay shows an earlier time."""
+    shows = call.kind in ("cart", "cart_remove") and call.succeeded
+    return shows and "idempotent-replayed" not in call.attempts[-1].headers
 
 
 def _bounds(effects: list[Effect], read: Attempt) -> tuple[int, int]:

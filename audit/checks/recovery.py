@@ -10,6 +10,8 @@ REFUSAL_P99_LIMIT_S = 0.1
 LEAST_REFUSALS = 100
 # The load asks for some things that are rightly refused, such as a key with another body.
 LEAST_WARM_SHARE = 0.95
+LEAST_SPARED_SHARE = 0.99
+_LEDGERLESS = ("quote", "cart_add", "cart_remove")
 
 
 def recovery(history: History) -> list[Finding]:
@@ -30,6 +32,19 @@ def recovery(history: History) -> list[Finding]:
             what = f"{played.name}: {p99_s * 1000:.0f} ms over {len(latencies)} refusals"
             quick.require(p99_s <= REFUSAL_P99_LIMIT_S, what, starved=starved)
     return [back, quick]
+
+
+def spared_by_the_ledger(history: History) -> Finding:
+    finding = Finding("a stalled ledger costs no quote or cart edit", "stalls")
+    for fault in history.faults:
+        if fault.kind == "freeze ledger":
+            calls = [c for c in history.between(fault.start, fault.end) if c.kind in _LEDGERLESS]
+            turned_away = [c for c in calls if any(a.status in BUSY_STATUSES for a in c.attempts)]
+            spared = len(turned_away) <= (1 - LEAST_SPARED_SHARE) * len(calls)
+            what = f"{len(turned_away)} of {len(calls)} were turned away in {fault.round}"
+            starved = history.starved(fault.start, fault.end)
+            finding.require(spared, what, *turned_away[:2], starved=starved)
+    return finding
 
 
 def _recovered(played: PlayedRound) -> float:

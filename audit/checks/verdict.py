@@ -6,22 +6,25 @@ from textwrap import indent
 
 from audit.checks.amplification import amplification
 from audit.checks.answers import answers, probes
-from audit.checks.balances import balances
+from audit.checks.balances import Accounts, balances
 from audit.checks.books import Books, conservation, exactly_once, feeds
 from audit.checks.carts import carts
 from audit.checks.deadlines import deadlines
+from audit.checks.declines import declines
 from audit.checks.finding import Finding, percentile
 from audit.checks.history import History
 from audit.checks.keys import Keys, closing
 from audit.checks.prices import prices
-from audit.checks.recovery import recovery, refusal_latencies
+from audit.checks.results import results
+from audit.checks.recovery import recovery, refusal_latencies, spared_by_the_ledger
 
-PASSED, BROKEN, VOID = 0, 1, 3
+PASSED, BROKEN, BAD_USAGE, VOID = 0, 1, 2, 3
 CASES_SHOWN = 3
 
 
 def findings_of(history: History) -> list[Finding]:
     keys, books = Keys(history), Books(history)
+    accounts = Accounts(books, keys)
     return [
         keys.once,
         exactly_once(books, keys),
@@ -32,12 +35,15 @@ def findings_of(history: History) -> list[Finding]:
         amplification(history),
         deadlines(history, keys),
         *recovery(history),
+        spared_by_the_ledger(history),
         *answers(history),
+        results(history),
+        declines(history, books, accounts),
         keys.replays,
         feeds(history, books),
-        *balances(history, books, keys),
+        *balances(history, books, accounts),
         *prices(history, keys),
-        *probes(history),
+        *probes(history.folder),
         _survival(history),
     ]
 
@@ -70,16 +76,29 @@ def judge(folder: Path) -> int:
     gc.disable()
     history = History(folder)
     findings = findings_of(history)
+    _print_cases(findings)
+    _print_rounds(history)
+    return _conclude(findings, f"{len(history.organic):,} requests, seed {history.run['seed']}")
+
+
+def judge_trials(folder: Path) -> int:
+    findings = [finding for finding in probes(folder) if finding.checked]
+    _print_cases(findings)
+    return _conclude(findings, "the trials")
+
+
+def _print_cases(findings: list[Finding]) -> None:
     for finding in findings:
         for case in (finding.cases or finding.doubts)[:CASES_SHOWN]:
             print(f"\n{finding.name} is {finding.verdict}:\n{indent(case, '  ')}")
-    _print_rounds(history)
+
+
+def _conclude(findings: list[Finding], subject: str) -> int:
     print(f"\n{'Promise':52}{'Verdict':12}Evidence")
     for finding in findings:
         print(f"{finding.name:52}{finding.verdict:12}{finding.evidence}")
     verdicts = {finding.verdict for finding in findings}
     code = BROKEN if "broken" in verdicts else VOID if "void" in verdicts else PASSED
     word = {PASSED: "Passed", BROKEN: "Failed", VOID: "Void"}[code]
-    print(f"\n{word}: {len(history.organic):,} requests, seed {history.run['seed']}.", end=" ")
-    print("audit/promises.md lists what is not tested.")
+    print(f"\n{word}: {subject}. audit/promises.md lists what is not tested.")
     return code

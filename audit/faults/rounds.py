@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from audit.cluster import Node
+from audit.cluster import Node, Void
+from audit.faults.ballast import outgrow_log
 from audit.faults.stage import Stage
 
 STATELESS = ("gateway", "pricing", "ledger")
@@ -115,10 +116,23 @@ def stale_prices(stage: Stage) -> None:
             stage.freeze([n for n in stage.cluster.tier("pricing") if n != loner], 2)
 
 
+def checkpoints(stage: Stage) -> None:
+    """Each replica of a shard in turn is emptied, so all that is left has come by checkpoint."""
+    with stage.fault("ballast", []):
+        group = outgrow_log(stage.cluster)
+    for node in stage.cluster.group(group):
+        with stage.down("empty disk", [node]):
+            stage.replace_disk(node, None)
+        stage.await_caught_up(node)
+        if not node.metric("tallowpay_store_snapshots_installed_total"):
+            raise Void(f"{node.name} was rebuilt without a checkpoint")
+
+
 @dataclass(frozen=True)
 class Round:
     play: Callable[[Stage], None]
     needs: str = ""
+    only_by_name: bool = False
 
 
 ROUNDS = {
@@ -136,5 +150,6 @@ ROUNDS = {
         Round(power_loss, needs="disks"),
         Round(replaced_disks),
         Round(lost_disks),
+        Round(checkpoints, needs="h2load", only_by_name=True),
     )
 }

@@ -1,4 +1,4 @@
-"""Sends a call until it is answered, as one of three kinds of caller."""
+"""Sends a call until it is answered, as one of four kinds of caller."""
 
 import asyncio
 import itertools
@@ -6,7 +6,7 @@ import json
 import random
 from contextlib import suppress
 
-from audit.load.wire import Gateway, request_bytes, token
+from audit.load.wire import Gateway, Request, token
 from audit.record import Attempt, Call, Clock
 
 PATIENCE_S = 12.0
@@ -16,6 +16,7 @@ SHORT_DEADLINE_S = 0.5
 SILENCE_SPAN_S = 75.0
 STOCK_TRIES = 4
 STOCK_PAUSE_S = 1.0
+LONGEST_GLANCE_S = 0.005
 
 
 class Devices:
@@ -64,6 +65,11 @@ class Devices:
             if (attempt and attempt.definite) or not await self._wait(STOCK_PAUSE_S):
                 return
 
+    async def abandon(self, call: Call) -> None:
+        """Hangs up, or cancels the stream, at about the time when the request is being read."""
+        gateway = self._random.choice(self._gateways)
+        await self._attempt(call, gateway, {}, abandon_s=self._random.uniform(0, LONGEST_GLANCE_S))
+
     async def insist(self, call: Call) -> None:
         """Marks nothing, but waits as long as it is told to, and does not give up."""
         give_up = self.clock.now() + INSISTENCE_S
@@ -84,6 +90,7 @@ class Devices:
         preferred: Gateway,
         headers: dict[str, str],
         deadline_s: float = DEFAULT_DEADLINE_S,
+        abandon_s: float | None = None,
     ) -> Attempt | None:
         if call.caller not in self._tokens:
             self._tokens[call.caller] = "Bearer " + token(self._token_key, call.caller)
@@ -92,7 +99,7 @@ class Devices:
         if call.key:
             headers["Idempotency-Key"] = call.key
         body = json.dumps(call.body).encode() if call.body else b""
-        request = request_bytes(call.method, call.path, headers, body)
+        request = Request(call.method, call.path, headers, body, abandon_s)
         for gateway in sorted(self._gateways, key=lambda g: g is not preferred):
             attempt = Attempt(attempt_id, gateway.name, deadline_s)
             if await gateway.send(request, attempt):

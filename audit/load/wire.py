@@ -1,17 +1,26 @@
-"""Just enough HTTP/1.1 for the API: one request at a time on pooled connections."""
+"""What HTTP/1.1 and HTTP/2 have in common: tokens, requests, and reaching a gateway."""
 
 import asyncio
 import base64
 import hmac
 import json
+import ssl
 import time
-from typing import cast
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeVar
+from urllib.parse import urlsplit
 
+from audit.cluster import Node
 from audit.record import Attempt, Clock
 
 # How long past its deadline a caller listens for an answer.
 GRACE_S = 0.25
-_UNRECORDED_HEADERS = ("date", "content-length")
+CONNECT_LIMIT_S = 0.5
+UNRECORDED_HEADERS = ("date", "content-length")
+
+_Protocol = TypeVar("_Protocol", bound=asyncio.Protocol)
 
 
 def token(key: bytes, subject: str, lifetime_s: int = 3600) -> str:
@@ -23,86 +32,41 @@ def token(key: bytes, subject: str, lifetime_s: int = 3600) -> str:
     return (signed + b"." + encode(hmac.digest(key, signed, "sha256"))).decode()
 
 
-def request_bytes(method: str, path: str, headers: dict[str, str], body: bytes) -> bytes:
-    lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-    head = f"{method} {path} HTTP/1.1\r\nHost: audit\r\nContent-Length: {len(body)}\r\n{lines}\r\n"
-    return head.encode() + body
+@dataclass
+class Request:
+    method: str
+    path: str
+    headers: dict[str, str]
+    body: bytes
+    # If set, the caller hangs up or cancels the stream this long after sending.
+    abandon_s: float | None = None
+
+    def listen_s(self, attempt: Attempt) -> float:
+        return attempt.deadline_s + GRACE_S if self.abandon_s is None else self.abandon_s
 
 
-class _Connection(asyncio.Protocol):
-    def __init__(self, clock: Clock) -> None:
+class Gateway(ABC):
+    def __init__(self, node: Node, clock: Clock, alpn: str) -> None:
+        self.name = node.name
+        self.url = urlsplit(node.url)
         self._clock = clock
-        self._input = b""
-        self._pending: tuple[Attempt, asyncio.Future[None]] | None = None
+        self._tls = None
+        if self.url.scheme == "https":
+            self._tls = ssl.create_default_context(cafile=node.authority)
+            self._tls.set_alpn_protocols([alpn])
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-
-    async def exchange(self, request: bytes, attempt: Attempt) -> None:
-        loop = asyncio.get_running_loop()
-        self._pending = attempt, loop.create_future()
-        timer = loop.call_later(attempt.deadline_s + GRACE_S, self.transport.abort)
-        attempt.sent = self._clock.now()
-        self.transport.write(request)
-        await self._pending[1]
-        timer.cancel()
-
-    def data_received(self, data: bytes) -> None:
-        self._input += data
-        head, blank, body = self._input.partition(b"\r\n\r\n")
-        if not blank or self._pending is None:
-            return
-        status_line, *lines = head.decode("latin-1").split("\r\n")
-        headers = {name.lower(): value for name, _, value in (x.partition(": ") for x in lines)}
-        if len(body) < int(headers.get("content-length", 0)):
-            return
-        self._input = b""
-        attempt = self._pending[0]
-        attempt.status = int(status_line.split()[1])
-        attempt.headers = {k: v for k, v in headers.items() if k not in _UNRECORDED_HEADERS}
-        attempt.body = body.decode()
-        if headers.get("connection") == "close":
-            self.transport.close()
-        self._finish()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._finish()
-
-    def _finish(self) -> None:
-        if self._pending:
-            attempt, done = self._pending
-            self._pending = None
-            attempt.ended = self._clock.now()
-            if not done.done():
-                done.set_result(None)
-
-
-class Gateway:
-    def __init__(self, name: str, port: int, clock: Clock) -> None:
-        self.name = name
-        self._port = port
-        self._clock = clock
-        self._idle: list[_Connection] = []
-
-    async def send(self, request: bytes, attempt: Attempt) -> bool:
+    @abstractmethod
+    async def send(self, request: Request, attempt: Attempt) -> bool:
         """Fills in the attempt. False if there was no connection, which is no attempt."""
-        connection = await self._connection()
-        if connection is None:
-            return False
-        await connection.exchange(request, attempt)
-        self._idle.append(connection)
-        return True
 
-    async def _connection(self) -> _Connection | None:
-        while self._idle:
-            connection = self._idle.pop()
-            if not connection.transport.is_closing():
-                return connection
+    async def _connect(self, protocol: Callable[[], _Protocol]) -> _Protocol | None:
         connecting = asyncio.get_running_loop().create_connection(
-            lambda: _Connection(self._clock), "127.0.0.1", self._port
+            protocol, self.url.hostname or "", self.url.port or 0, ssl=self._tls
         )
         try:
-            connection = (await asyncio.wait_for(connecting, 0.5))[1]
+            transport, connection = await asyncio.wait_for(connecting, CONNECT_LIMIT_S)
+        except ssl.SSLCertVerificationError:
+            raise
         except OSError:
             return None
-        return None if connection.transport.is_closing() else connection
+        return None if transport.is_closing() else connection

@@ -10,14 +10,19 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any, TextIO
 
+from audit.cluster import Listing
 from audit.goodput import ARRIVED, GOOD, Tally
 from audit.load import requests
 from audit.load.devices import Devices
+from audit.load.http1 import Http1
+from audit.load.http2 import Http2
 from audit.load.market import Market
 from audit.load.wire import Gateway
 from audit.record import WRITES, Call, Clock
 
 STOCK_SHARE = 0.25
+ABANDONED_SHARE = 0.01
+FOLLOW_PAUSE_S = 0.2
 MOST_EARLY_CLOSES = 5
 READERS = 16
 
@@ -27,8 +32,9 @@ class Assignment:
     name: str
     seed: int
     rate_per_s: float
-    gateway_ports: dict[str, int]
-    token_key: bytes
+    varied: bool
+    http2: bool
+    cluster: Listing
     clock: Clock
     out: Path
     tally: Tally
@@ -47,8 +53,9 @@ def work(job: Assignment) -> None:
 class _Worker:
     def __init__(self, job: Assignment, calls: TextIO, final: TextIO) -> None:
         self._job, self._calls, self._final = job, calls, final
-        gateways = [Gateway(name, port, job.clock) for name, port in job.gateway_ports.items()]
-        self._devices = Devices(job.name, gateways, job.token_key, job.clock, job.seed)
+        protocol = Http2 if job.http2 else Http1
+        gateways: list[Gateway] = [protocol(n, job.clock) for n in job.cluster.tier("gateway")]
+        self._devices = Devices(job.name, gateways, job.cluster.token_key, job.clock, job.seed)
         self._market = Market(job.name, job.seed, self._send)
         self._random = random.Random(f"{job.seed} {job.name} callers")
         self._keys_used: Counter[str] = Counter()
@@ -61,6 +68,9 @@ class _Worker:
         opening = [self._keyed(call) for call in self._market.opening()]
         await _in_parallel(self._insist(call, self._calls) for call in opening)
         self._job.trading.set()
+        if self._job.varied:
+            for party in (self._market.merchants[0], self._market.shoppers[0]):
+                self._spawn(self._follow(party))
         await self._trade()
         await _in_parallel(self._insist(call, self._final) for call in self._last_word)
         await asyncio.sleep(2)
@@ -81,6 +91,15 @@ class _Worker:
         self._devices.going_home.set()
         while self._tasks:
             await asyncio.gather(*self._tasks)
+
+    async def _follow(self, party: str) -> None:
+        """Polls a feed from its last cursor, through every fault."""
+        query = ""
+        while not self._devices.going_home.is_set():
+            page = await self._send(requests.read(party, "events", query))
+            if page.succeeded:
+                query = f"?after={page.result()['next']}"
+            await asyncio.sleep(FOLLOW_PAUSE_S)
 
     def _spawn(self, wish: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(wish)
@@ -104,7 +123,11 @@ class _Worker:
         call.planned, call.late_s = self._job.clock.now(), self._late_s
         call.stock = self._random.random() < STOCK_SHARE
         self._job.tally.add(ARRIVED, call.kind, call.planned)
-        await (self._devices.stock if call.stock else self._devices.polite)(call)
+        if self._job.varied and self._random.random() < ABANDONED_SHARE:
+            call.stock = True
+            await self._devices.abandon(call)
+        else:
+            await (self._devices.stock if call.stock else self._devices.polite)(call)
         if call.answer and call.answer.good:
             self._job.tally.add(GOOD, call.kind, call.answer.ended)
         self._calls.write(call.line())

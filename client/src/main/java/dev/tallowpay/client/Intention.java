@@ -142,12 +142,9 @@ public final class Intention {
         return giveUpAt - now > 0;
     }
 
-    /** Every device is locked out, and they must not all be at the door when it opens. */
+    /** Every device is locked out, and they must not all be at the door when it opens. Gateways count their return as a retry. */
     private boolean lockedOut(long now, RandomGenerator random) {
-        failedConnects = 0;
-        OptionalLong wait = RetryPlan.afterSilence(giveUpAt - now, random);
-        dueAt = now + wait.orElse(0);
-        return wait.isPresent();
+        return again(RetryPlan.afterSilence(giveUpAt - now, random), null, now);
     }
 
     /** Chooses the gateways to check once this attempt's answer is {@link Survey#OVERDUE_NANOS overdue}. */

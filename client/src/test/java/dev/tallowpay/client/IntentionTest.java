@@ -57,7 +57,7 @@ class IntentionTest {
         }
 
         assertThat(tried).hasSize(4);
-        assertThat(write.number()).isEqualTo(1);
+        assertThat(write.number()).isEqualTo(2);
         assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
     }
 
@@ -71,7 +71,7 @@ class IntentionTest {
 
         write.connectTimedOut(write.survey(random), 2 * SECOND, random);
         assertThat(write.dueAt()).isGreaterThan(2 * SECOND);
-        assertThat(write.number()).isEqualTo(1);
+        assertThat(write.number()).isEqualTo(2);
         assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
     }
 

@@ -5,50 +5,106 @@ import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives refused callers times to return, laid end to end at the rate of the retry budget. However
- * many are refused together, they come back as a trickle. Thread-safe.
+ * Gives refused callers times to return, each the earliest at which the retry budget has room. However many are refused
+ * together, they come back as a trickle. It counts the slots in each page of a calendar, so that pages which were filled
+ * at a low rate take more when the rate has risen. Thread-safe.
  */
 public final class AppointmentBook {
     /** No slot is given further ahead than this. */
     public static final Duration HORIZON = Duration.ofMinutes(2);
 
     private static final long NOTICE_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long MAX_STAGGER_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long PAGE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int PAGES = (int) (HORIZON.toNanos() / PAGE_NANOS);
+
+    /** The rest of each page is kept for callers who cannot wait for a later one, such as those refused a second time. */
+    private static final double OPEN_PART = 0.96;
+
+    /** Callers who met silence come back faster after {@link RetryPlan#USUAL_PATIENCE}, and need the room. */
+    private static final double FAR_PART = 0.78;
+
+    private static final long NEAR_PAGES = RetryPlan.USUAL_PATIENCE.toNanos() / PAGE_NANOS;
+
+    /** Its multiples spread evenly over [0, 1), however many of them are taken. */
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private final Clock clock;
-    private final RandomGenerator random;
-    private long nextSlot;
+    private final long openedAt;
+
+    /** One fault opens many books at once. This keeps their slots apart. */
+    private final double phase;
+
+    /** A ring, from {@link #firstPage} on. */
+    private final int[] slots = new int[PAGES];
+
+    private final Search open = new Search(OPEN_PART);
+    private final Search kept = new Search(1);
+    private long firstPage;
+    private long lastBookedPage;
 
     public AppointmentBook(Clock clock, RandomGenerator random) {
         this.clock = clock;
-        this.random = random;
-        this.nextSlot = clock.nanos();
+        this.openedAt = clock.nanos();
+        this.phase = random.nextDouble();
     }
 
     /**
-     * Books the next free slot and returns the wait for it. A caller who cannot wait that long gets
-     * nothing, and leaves the slot to one who can.
+     * Books a free slot and returns the wait for it. A caller who cannot wait for any gets nothing, and leaves them to
+     * those who can.
      */
     public synchronized OptionalLong book(double slotsPerSecond, long patienceNanos) {
-        if (slotsPerSecond <= 0) {
+        long now = clock.nanos() - openedAt;
+        turnTo((now + NOTICE_NANOS) / PAGE_NANOS + 1);
+        long endPage = (now + Math.min(patienceNanos, HORIZON.toNanos()) - RetryPlan.LAST_CALL_NANOS) / PAGE_NANOS;
+        double perPage = slotsPerSecond * PAGE_NANOS / 1e9;
+        Search search = open.findsRoom(perPage, endPage) ? open : kept;
+        if (!search.findsRoom(perPage, endPage)) {
             return OptionalLong.empty();
         }
-        long now = clock.nanos();
-        long spacing = (long) Math.min(1e9 / slotsPerSecond, (double) HORIZON.toNanos());
-        long wait = nextSlot - now;
-        if (wait < NOTICE_NANOS) {
-            // One fault opens many books at once. A random start keeps their first slots apart.
-            wait = NOTICE_NANOS + random.nextLong(1 + Math.min(spacing, MAX_STAGGER_NANOS));
-        }
-        if (wait + RetryPlan.LAST_CALL_NANOS > Math.min(patienceNanos, HORIZON.toNanos())) {
-            return OptionalLong.empty();
-        }
-        nextSlot = now + wait + spacing;
-        return OptionalLong.of(wait);
+        lastBookedPage = Math.max(lastBookedPage, search.page);
+        double place = scatter(search.page + slots[(int) (search.page % PAGES)]++);
+        return OptionalLong.of(search.page * PAGE_NANOS + (long) (place * PAGE_NANOS) - now);
     }
 
-    /** How far ahead the book is full. */
+    /** How far ahead the book has slots. */
     public synchronized long backlogNanos() {
-        return Math.max(0, nextSlot - clock.nanos());
+        return Math.max(0, lastBookedPage * PAGE_NANOS - (clock.nanos() - openedAt));
+    }
+
+    private void turnTo(long page) {
+        if (page > firstPage) {
+            for (long past = Math.max(firstPage, page - PAGES); past < page; past++) {
+                slots[(int) (past % PAGES)] = 0;
+            }
+            firstPage = page;
+            open.page = page;
+            kept.page = page;
+        }
+    }
+
+    private double scatter(long index) {
+        double point = phase + index * GOLDEN_RATIO;
+        return point - Math.floor(point);
+    }
+
+    /** Looks for room within a part of each page. It goes on where it stopped, until the calendar turns. */
+    private final class Search {
+        private final double part;
+        private long page;
+
+        Search(double part) {
+            this.part = part;
+        }
+
+        boolean findsRoom(double perPage, long endPage) {
+            for (; page < endPage; page++) {
+                double room = part * perPage * (page - firstPage < NEAR_PAGES ? 1 : FAR_PART);
+                // Room for a third of a slot is a slot on every third page.
+                if (slots[(int) (page % PAGES)] + scatter(page) < room) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

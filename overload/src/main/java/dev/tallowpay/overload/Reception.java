@@ -1,8 +1,9 @@
 package dev.tallowpay.overload;
 
+import dev.tallowpay.overload.SurgeHold.Rank;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 
 /** Tells retries from first attempts as they come in, and books their return as they go out. Not thread-safe. */
 public final class Reception {
@@ -14,9 +15,7 @@ public final class Reception {
         REFUSED
     }
 
-    /** Assumed of a caller who does not say. */
-    private static final long USUAL_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
-
+    private static final long USUAL_PATIENCE_NANOS = RetryPlan.USUAL_PATIENCE.toNanos();
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LEAST_HINT_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
@@ -24,24 +23,32 @@ public final class Reception {
     private final Clock clock;
     private final IntentionSet unanswered;
     private final TicketOffice tickets;
-    private final SurgeHold unmarkedHold;
-    private final SurgeHold markedHold;
-    private final Arrears arrears;
+    private final SurgeHold hold;
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
-    public Reception(Clock clock, IntentionSet unanswered, SurgeHold unmarkedHold, SurgeHold markedHold) {
+    public Reception(Clock clock, IntentionSet unanswered, SurgeHold hold) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
-        this.unmarkedHold = unmarkedHold;
-        this.markedHold = markedHold;
-        this.arrears = new Arrears(clock);
+        this.hold = hold;
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
-    public Visit recognise(Arrival attempt) {
+    /** Call it for every attempt, also for one that has expired. */
+    public Visit recognise(Arrival attempt, RetryPath path) {
+        Visit visit = kindOf(attempt);
+        if (visit == Visit.FIRST) {
+            path.accountOf(attempt).firstAttempt(hold.ownPart());
+        } else if (visit == Visit.WALK_IN && attempt.number() > 1 && !unanswered.contains(attempt.intention())) {
+            // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
+            path.accountOf(attempt).unbookedReturn();
+        }
+        return visit;
+    }
+
+    private Visit kindOf(Arrival attempt) {
         if (attempt.number() == 0 && attempt.endsDoubt()) {
             return Visit.FIRST;
         }
@@ -53,22 +60,26 @@ public final class Reception {
         if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
             return Visit.WALK_IN;
         }
-        boolean late = arrears.isLate(attempt.arrivedAt());
-        if (clock.nanos() - attempt.arrivedAt() > STALE_NANOS) {
-            // It is about to be dropped, and must not take a live caller's share of a hold with it.
-            return Visit.FIRST;
-        }
-        boolean surge = (attempt.number() == 0 ? unmarkedHold : markedHold).isSurge();
-        return late || surge ? Visit.WALK_IN : Visit.FIRST;
+        hold.arrived(attempt.arrivedAt(), stale(attempt));
+        // A stale attempt is about to be dropped, and must not take a live caller's part of a hold with it.
+        return stale(attempt) || hold.admits(rank(attempt)) ? Visit.FIRST : Visit.WALK_IN;
+    }
+
+    private boolean stale(Arrival attempt) {
+        return clock.nanos() - attempt.arrivedAt() > STALE_NANOS;
+    }
+
+    private static Rank rank(Arrival first) {
+        return first.number() == 0 ? Rank.UNMARKED_FIRST : Rank.MARKED_FIRST;
     }
 
     /** A first attempt funds its path's budget, and a retry spends it. */
-    public Entry admit(Visit visit, RetryPath path) {
+    public Entry admit(Arrival attempt, Visit visit, RetryPath path) {
         if (visit == Visit.FIRST) {
             path.fund();
-            return Entry.ADMITTED;
+            return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
-        if (path.admits(visit)) {
+        if (path.admits(visit) && hold.admits(Rank.RETRY)) {
             return Entry.ADMITTED;
         }
         return path.deserted() && whenDeserted.tryTake(clock.nanos()) ? Entry.AS_PROBE : Entry.REFUSED;
@@ -90,28 +101,13 @@ public final class Reception {
         if (attempt.keyed() || attempt.number() == 0) {
             unanswered.add(attempt.intention());
         }
-        if (visit == Visit.WALK_IN && !holdsSlot && attempt.number() == 1) {
-            // Part of a surge: it was held up on the way, beside others whose callers have timed out.
-            return afterOwnSilence(attempt);
+        if (visit == Visit.FIRST) {
+            path.accountOf(attempt).leftUnanswered();
         }
-        OptionalLong wait = holdsSlot ? OptionalLong.empty() : path.book(patienceLeft(attempt));
+        // A caller who has timed out has chosen a time of its own.
+        boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
+        OptionalLong wait = holdsSlot || gone ? OptionalLong.empty() : path.book(attempt, patienceLeft(attempt));
         return hint(attempt, wait, path.backlogNanos());
-    }
-
-    /**
-     * For an attempt that expired before this process could read it. Most such callers have timed out
-     * and chosen a time of their own; those who are still listening are spread in the same way, since
-     * booking them on top would fill the same seconds twice.
-     */
-    public Hint afterOwnSilence(Arrival attempt) {
-        if (attempt.number() == 0) {
-            unanswered.add(attempt.intention());
-        }
-        long patience = attempt.patienceNanos() > 0
-                ? attempt.patienceNanos() - attempt.deadline().remainingNanos(attempt.arrivedAt())
-                : USUAL_PATIENCE_NANOS;
-        OptionalLong wait = RetryPlan.afterSilence(patience, ThreadLocalRandom.current());
-        return hint(attempt, wait, 0);
     }
 
     private long patienceLeft(Arrival attempt) {
@@ -122,7 +118,9 @@ public final class Reception {
     private Hint hint(Arrival attempt, OptionalLong wait, long backlogNanos) {
         if (wait.isEmpty()) {
             long spread = Math.max(LEAST_HINT_SPREAD_NANOS, Math.min(backlogNanos, USUAL_PATIENCE_NANOS));
-            return new Hint(SHORTEST_HINT_NANOS + ThreadLocalRandom.current().nextLong(spread), null);
+            return new Hint(
+                    SHORTEST_HINT_NANOS + new SplittableRandom(attempt.intention() ^ clock.nanos()).nextLong(spread),
+                    null);
         }
         return new Hint(wait.getAsLong(), tickets.issue(attempt.intention(), wait.getAsLong()));
     }

@@ -2,9 +2,8 @@ package dev.tallowpay.overload;
 
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 
-/** The retry budget and the appointment book of one kind of request, at the share that every service on its path allows. Not thread-safe. */
+/** The retry budget and the appointment books of one kind of request, at the share that every service on its path allows. Not thread-safe. */
 public final class RetryPath {
     /** An edge with fewer first attempts a second than this is no danger to anybody. */
     private static final double QUIET_EDGE_RATE = 10;
@@ -20,7 +19,11 @@ public final class RetryPath {
     private final RateMeter edgeRate;
     private final double ownShare;
     private final RetryBudget budget;
-    private final AppointmentBook book;
+
+    /** Callers who state their patience, as ours do, and the others each get the slots that their own kind has earned. */
+    private final ReturnAccount stating;
+
+    private final ReturnAccount others;
     private final BurstGuard bursts;
     private volatile double share;
 
@@ -30,9 +33,14 @@ public final class RetryPath {
         this.edgeRate = edgeRate;
         this.ownShare = ownShare;
         this.budget = new RetryBudget(clock);
-        this.book = new AppointmentBook(clock, new SplittableRandom());
+        this.stating = new ReturnAccount(clock);
+        this.others = new ReturnAccount(clock);
         this.bursts = new BurstGuard(clock);
         this.share = ownShare;
+    }
+
+    ReturnAccount accountOf(Arrival attempt) {
+        return attempt.patienceNanos() > 0 ? stating : others;
     }
 
     void fund() {
@@ -62,13 +70,13 @@ public final class RetryPath {
         }
     }
 
-    OptionalLong book(long patienceNanos) {
+    OptionalLong book(Arrival attempt, long patienceNanos) {
         double floor = edgeRate.perSecond(clock.nanos()) < QUIET_EDGE_RATE ? QUIET_FLOOR : BUSY_FLOOR;
-        return book.book(share * Math.max(floor, budget.firstAttemptsPerSecond()), patienceNanos);
+        return accountOf(attempt).book(attempt.intention(), share, floor, patienceNanos);
     }
 
     public long backlogNanos() {
-        return book.backlogNanos();
+        return Math.max(stating.backlogNanos(), others.backlogNanos());
     }
 
     public double share() {

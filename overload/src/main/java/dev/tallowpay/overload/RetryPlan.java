@@ -11,11 +11,17 @@ import java.util.random.RandomGenerator;
  * <p>Each method returns the nanoseconds to wait, or nothing if the caller should give up.
  */
 public final class RetryPlan {
+    /** What is assumed of a caller who does not say how long it will wait. */
+    static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
+
     /**
-     * Requests that got no answer at all return evenly over this span. Ten seconds of silence then come
-     * back as 13% extra traffic, which leaves room for chance under a bound of 20%.
+     * Requests that got no answer at all return at a rate that would spread them over this span. Ten seconds of silence
+     * then add 3.5% to the traffic, which fits under the bound on top of a book that was full before the silence began.
      */
-    public static final Duration SILENCE_SPAN = Duration.ofSeconds(75);
+    public static final Duration SILENCE_SPAN = Duration.ofSeconds(285);
+
+    /** Books are thinner beyond the usual patience, so there the rate can be this much higher. */
+    private static final int FAR_SPEED = 2;
 
     /** How long past an attempt's deadline to listen for the answer, which may hold a ticket. */
     public static final Duration ANSWER_GRACE = Duration.ofMillis(250);
@@ -42,7 +48,9 @@ public final class RetryPlan {
      * @param spanShare what to scale {@link #SILENCE_SPAN} by; above 0
      */
     public static OptionalLong afterSilence(double spanShare, long patienceNanos, RandomGenerator random) {
-        long wait = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));
+        long drawn = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));
+        long near = Math.min(drawn, USUAL_PATIENCE.toNanos());
+        long wait = near + (drawn - near) / FAR_SPEED;
         return wait + LAST_CALL_NANOS <= patienceNanos ? OptionalLong.of(wait) : OptionalLong.empty();
     }
 }

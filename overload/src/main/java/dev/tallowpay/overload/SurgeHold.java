@@ -3,181 +3,311 @@ package dev.tallowpay.overload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
- * Catches retries and late copies of requests that no server saw. When steady traffic stops at a
- * server, whatever exceeds the earlier rate is taken for retries, until about as long after the gap as
- * the gap lasted. Without a gap it holds nothing back, so honest growth passes.
+ * Bounds what is passed on while requests that no server saw may still come, as late copies or as unmarked retries.
+ * Nothing tells those from new requests. But they began with a silence, and there can be no more of them than have been
+ * missing since. Until that shortfall is made up, all that is passed on, retries included, is held just under the bound
+ * for the usual rate. So honest growth is held back by the shortfall at most, and not at all without a silence.
  *
- * <p>Servers that callers move between exchange {@link Report}s. They then hold their total, and divide
- * it by demand, so that failing over is free and failing over twice is not. Not thread-safe.
+ * <p>Servers that callers move between exchange {@link Report}s. They then hold their total, and divide it by demand,
+ * so that failing over is free and failing over twice is not. Not thread-safe.
  */
 public final class SurgeHold {
-    /** How often to ask for a {@link #report} and pass it to the other servers. */
+    /** How often to call {@link #report}. */
     public static final Duration REPORT_PERIOD = Duration.ofMillis(100);
 
-    /** After a longer gap the callers have given up, and the old rate says nothing about the new one. */
-    public static final Duration LONGEST_GAP = Duration.ofSeconds(20);
+    /** A shorter delay cannot by itself fill the room that the bound leaves. */
+    private static final long SILENCE_NANOS = Duration.ofMillis(150).toNanos();
 
-    private static final long GAP_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long STALE_DEMAND_NANOS = Duration.ofMillis(250).toNanos();
+    /** A server's own pause loses no request, unless it is long enough for callers to go elsewhere. */
+    private static final long PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** Callers are assumed to give up on a request after this long. */
+    private static final long LONGEST_LATE_NANOS = Duration.ofSeconds(20).toNanos();
+
+    /** After a longer silence the old rate says nothing about the new one. */
+    private static final long LONGEST_SILENCE_NANOS = Duration.ofMinutes(2).toNanos();
+
     private static final long STEADY_NANOS = Duration.ofSeconds(3).toNanos();
-    private static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long COLD_START_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long STALE_DEMAND_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long INTRODUCTION_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final int UNHEARD = -1;
-
-    /** Below this rate a gap may be chance. */
+    /** Below this rate, or with fewer requests missing, a silence may be chance. */
     private static final double LEAST_RATE = 40;
 
-    /**
-     * One server's traffic, in requests a second.
-     *
-     * @param demand what has arrived just now
-     * @param steady what it usually admits; 0 if that is little or unsettled
-     */
-    public record Report(double demand, double steady) {}
+    private static final double LEAST_MISSING = 20;
 
-    private record Heard(Report report, long at) {}
+    /** A shortfall of this span's traffic fits under the bound. */
+    private static final long HARMLESS_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** How far the usual rate may be off. A surplus beyond that is growth. */
+    private static final double RATE_ERROR = 0.025;
+
+    private static final long REVIEW_NANOS = Duration.ofMillis(10).toNanos();
+
+    private static final double BOUND = 1.2;
+
+    /** A window's organic requests may fall short of the usual rate by this many standard deviations. */
+    private static final double CHANCE = 4;
+
+    /** The bound is judged over this span, or over {@link #LEAST_WINDOW} requests if that takes longer. */
+    private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final double LEAST_WINDOW = 1000;
+
+    /** Who gets the last of the allowance. */
+    enum Rank {
+        MARKED_FIRST,
+        UNMARKED_FIRST,
+        RETRY
+    }
+
+    /**
+     * One server's traffic.
+     *
+     * @param arrivals requests that looked new, since its last report
+     * @param demand the same for each second, smoothed, and without stale ones
+     * @param usual its usual rate; 0 if that is little or unsettled
+     * @param silenceNanos the length of a silence that has just ended there; usually 0
+     */
+    public record Report(int arrivals, double demand, double usual, long silenceNanos) {}
+
+    private record Heard(Report report, long at) {
+        boolean fresh(long now) {
+            return now - at <= STALE_DEMAND_NANOS;
+        }
+    }
 
     private final Clock clock;
-    private final int otherServers;
+    private final int servers;
+    private final Consumer<Report> toOthers;
     private final Map<Integer, Heard> others = new HashMap<>();
-    private RateMeter admitted;
+    private final UsualRate usual = new UsualRate();
+    private final Trickle allowance;
     private long steadySince;
-    private long lastArrival;
+    private long lastReadAt;
 
     private int arrivals;
+    private int liveArrivals;
     private long reportedAt;
 
     /** As last reported, so that all servers divide the total by the same figures. */
     private double demand;
 
-    /** Later figures count twice the callers who have left a silent server for another. */
-    private double totalBeforeSilence = Double.POSITIVE_INFINITY;
+    /** The usual rate of all the servers when the hold began; 0 if there is no hold. */
+    private double heldRate;
 
-    private double heldTotal;
+    /** The requests missing are {@code heldRate} for the time since {@code dueFrom}, less those that {@code came}. */
+    private long dueFrom;
+
+    private double came;
     private long holdUntil;
-    private final Trickle allowance;
+    private long reviewAt;
+    private boolean mayBePause;
 
-    public SurgeHold(Clock clock, int otherServers) {
+    /** For a server that stands alone. */
+    public SurgeHold(Clock clock) {
+        this(clock, 0, report -> {});
+    }
+
+    public SurgeHold(Clock clock, int otherServers, Consumer<Report> toOthers) {
         this.clock = clock;
-        this.otherServers = otherServers;
+        this.servers = 1 + otherServers;
+        this.toOthers = toOthers;
         long now = clock.nanos();
-        admitted = new RateMeter(now);
-        allowance = new Trickle(0, 0, now);
+        allowance = new Trickle(0, Double.MAX_VALUE, now);
         steadySince = now;
-        lastArrival = now;
+        lastReadAt = now;
         reportedAt = now;
-        holdUntil = now;
     }
 
-    /** Counts an arrival that nothing else shows to be a retry, and says whether to treat it as one. */
-    public boolean isSurge() {
+    /**
+     * Counts a request that nothing shows to be a retry.
+     *
+     * @param arrivedAt the earliest that it could have come
+     * @param stale whether it is about to be dropped, and so must claim no part of the total
+     */
+    void arrived(long arrivedAt, boolean stale) {
         long now = clock.nanos();
-        long gap = now - lastArrival;
-        if (gap > GAP_NANOS) {
-            if (steady() > 0 && gap <= LONGEST_GAP.toNanos()) {
-                hold(now, Math.min(gap, LONGEST_HOLD_NANOS));
-            }
-            admitted = new RateMeter(now);
-            steadySince = now;
-            demand = 0;
+        long silence = now - lastReadAt;
+        if (arrivedAt - lastReadAt > SILENCE_NANOS || silence > PAUSE_NANOS) {
+            silenceEnded(silence, now);
         }
-        lastArrival = now;
+        lastReadAt = now;
         arrivals++;
-        if (holding(now) && !withinShare(now)) {
-            return true;
+        liveArrivals += stale ? 0 : 1;
+        came++;
+        usual.record(now, ownPart());
+        if (holding(now)) {
+            usual.trouble();
+            if (now - reviewAt >= 0) {
+                review(now);
+            }
         }
-        admitted.record(now);
-        return false;
     }
 
-    /** Nothing while no requests arrive: to the others, that silence is the gap. */
-    public Optional<Report> report() {
+    /** Says whether to pass a call on, and counts it if so. */
+    boolean admits(Rank rank) {
         long now = clock.nanos();
-        others.values().removeIf(heard -> now - heard.at > LONGEST_GAP.toNanos());
-        if (now - lastArrival <= STALE_DEMAND_NANOS && !anotherIsSilent(now, STALE_DEMAND_NANOS)) {
-            totalBeforeSilence = steadyTotal();
-        }
-        double latest = arrivals * 1e9 / Math.max(1, now - reportedAt);
-        demand = arrivals == 0 || demand == 0 ? latest : (demand + latest) / 2;
-        arrivals = 0;
-        reportedAt = now;
-        return demand == 0 ? Optional.empty() : Optional.of(new Report(demand, steady()));
+        return !holding(now) || allowance.tryTake(now, (double) rank.ordinal() / Rank.values().length);
     }
 
-    /** For callers who take their retries to another server unmarked. Call it every {@link #REPORT_PERIOD}. */
-    public void holdIfAnotherIsSilent() {
+    /** How much of the traffic is this server's own, and will not leave when a silent one is back. */
+    double ownPart() {
+        return heldRate == 0 || demand == 0 ? 1 : Math.min(1, heldRate / servers / demand);
+    }
+
+    /** Says nothing while no requests arrive: to the others, that is the silence. */
+    public void report() {
         long now = clock.nanos();
-        if (anotherIsSilent(now, GAP_NANOS)) {
-            hold(now, GAP_NANOS);
+        double latest = liveArrivals * 1e9 / Math.max(REPORT_PERIOD.toNanos() / 2, now - reportedAt);
+        if (arrivals > 0) {
+            demand = demand == 0 ? latest : (demand + latest) / 2;
+            publish(0, now);
         }
+        others.values().removeIf(heard -> now - heard.at > LONGEST_LATE_NANOS);
+        for (Heard heard : others.values()) {
+            long silence = now - heard.at;
+            if (heard.report.usual > 0 && silence > PAUSE_NANOS && silence < 2 * PAUSE_NANOS) {
+                hold(steadyTotal(), WINDOW_NANOS, now);
+            }
+        }
+        divide(now);
     }
 
     public void heard(int server, Report report) {
         long now = clock.nanos();
-        Heard before = others.get(server);
-        if (before != null && before.report.steady > 0 && now - before.at > GAP_NANOS) {
-            hold(now, Math.min(now - before.at, LONGEST_HOLD_NANOS));
+        if (report.silenceNanos > 0) {
+            hold(steadyTotal(), report.silenceNanos, now);
         }
         others.put(server, new Heard(report, now));
-        others.remove(UNHEARD);
+        came += report.arrivals;
+        divide(now);
     }
 
     /** The usual rate of all the servers together; 0 if there is none worth keeping across a restart. */
     public double usualTotal() {
         long now = clock.nanos();
-        return now - lastArrival > GAP_NANOS ? 0 : holding(now) ? heldTotal : steadyTotal();
+        return now - lastReadAt > PAUSE_NANOS ? 0 : heldRate > 0 ? heldRate : steadyTotal();
     }
 
     /** Starts a new process where the last one left off, {@code gap} ago. */
     public void resume(double usualTotal, Duration gap) {
-        if (!gap.isNegative() && gap.compareTo(LONGEST_GAP) <= 0) {
-            long now = clock.nanos();
-            heldTotal = usualTotal;
-            holdUntil = now + COLD_START_NANOS + Math.min(gap.toNanos(), LONGEST_HOLD_NANOS);
-            // Until the others are heard from, assume that each wants all of it.
-            others.put(UNHEARD, new Heard(new Report(otherServers * usualTotal, 0), now + COLD_START_NANOS));
+        if (!gap.isNegative() && gap.toNanos() <= LONGEST_SILENCE_NANOS) {
+            // It has also forgotten which requests were turned away, and their retries will look new.
+            lastReadAt = clock.nanos() - LONGEST_LATE_NANOS;
+            hold(usualTotal, LONGEST_LATE_NANOS, clock.nanos());
         }
     }
 
-    private void hold(long now, long nanos) {
+    private void silenceEnded(long nanos, long now) {
+        double rate = heldRate > 0 ? heldRate / servers : usual.perSecond(lastReadAt);
+        if (rate * nanos / 1e9 < LEAST_MISSING) {
+            return;
+        }
+        boolean wasSteady = heldRate > 0 || steady() > 0;
+        double total = steadyTotal();
+        steadySince = now;
+        if (nanos > LONGEST_SILENCE_NANOS) {
+            heldRate = 0;
+        } else if (wasSteady) {
+            hold(total, nanos, now);
+            demand = rate;
+            publish(nanos, now);
+            divide(now);
+        }
+    }
+
+    private void hold(double total, long silenceNanos, long now) {
+        boolean brief = silenceNanos < WINDOW_NANOS;
+        if (total == 0 && !holding(now)) {
+            return;
+        }
         if (!holding(now)) {
-            heldTotal = Math.min(steadyTotal(), totalBeforeSilence);
-            holdUntil = now;
+            heldRate = total;
+            dueFrom = now;
+            came = -unreported(now);
+            mayBePause = true;
         }
-        holdUntil = now + Math.max(nanos, holdUntil - now);
-    }
-
-    private boolean anotherIsSilent(long now, long forNanos) {
-        return others.values().stream().anyMatch(heard -> heard.report.steady > 0 && now - heard.at > forNanos);
+        if (brief) {
+            dueFrom -= silenceNanos / servers;
+        } else {
+            // Callers who have failed over may come twice, so what the others have seen meanwhile does not count.
+            dueFrom -= Math.max(0, Math.min(silenceNanos, LONGEST_LATE_NANOS) - missingNanos(now));
+            mayBePause = false;
+        }
+        holdUntil = now + LONGEST_LATE_NANOS;
+        reviewAt = now + WINDOW_NANOS;
     }
 
     private boolean holding(long now) {
-        return now - holdUntil < 0;
+        if (now - holdUntil > 0) {
+            heldRate = 0;
+        }
+        return heldRate > 0;
     }
 
-    private boolean withinShare(long now) {
-        double theirs = 0;
-        for (Heard heard : others.values()) {
-            theirs += now - heard.at > STALE_DEMAND_NANOS ? 0 : heard.report.demand;
+    /**
+     * A short silence that was made up at once was a pause. Otherwise the count drifts with any error in the usual rate,
+     * and only clear growth ends the hold early.
+     */
+    private void review(long now) {
+        if (missingNanos(now) < (mayBePause ? HARMLESS_NANOS : -RATE_ERROR * (now - dueFrom))) {
+            heldRate = 0;
         }
-        double rate = otherServers == 0 ? heldTotal : demand == 0 ? 0 : heldTotal * demand / (demand + theirs);
-        allowance.adjust(rate, Math.sqrt(rate), now);
-        return allowance.tryTake(now);
+        mayBePause = false;
+        reviewAt = now + REVIEW_NANOS;
+    }
+
+    /** As a span of the usual traffic. */
+    private long missingNanos(long now) {
+        return now - dueFrom - (long) ((came + unreported(now)) * 1e9 / heldRate);
+    }
+
+    private double unreported(long now) {
+        return others.values().stream()
+                .filter(heard -> heard.fresh(now))
+                .mapToDouble(heard -> heard.report.demand * (now - heard.at) / 1e9)
+                .sum();
+    }
+
+    private void publish(long silenceNanos, long now) {
+        toOthers.accept(new Report(arrivals, demand, heldRate > 0 ? heldRate / servers : steady(), silenceNanos));
+        arrivals = 0;
+        liveArrivals = 0;
+        reportedAt = now;
+    }
+
+    private void divide(long now) {
+        if (heldRate == 0) {
+            return;
+        }
+        double theirs = 0;
+        int unheard = servers - 1;
+        for (Heard heard : others.values()) {
+            if (heard.fresh(now)) {
+                theirs += heard.report.demand;
+                unheard--;
+            }
+        }
+        // Servers that were silent together come back together, before they have heard from each other.
+        theirs += now - steadySince < INTRODUCTION_NANOS ? unheard * heldRate / servers : 0;
+        double leastOrganic = heldRate * (1 - CHANCE / Math.sqrt(Math.max(LEAST_WINDOW, heldRate)));
+        double rate = BOUND * leastOrganic * (theirs == 0 ? 1 : demand / (demand + theirs));
+        allowance.adjust(rate, 1.5 * Math.sqrt(rate), now);
     }
 
     private double steady() {
-        double rate = admitted.perSecond(lastArrival);
-        return rate >= LEAST_RATE && lastArrival - steadySince >= STEADY_NANOS ? rate : 0;
+        double rate = usual.perSecond(lastReadAt);
+        return rate >= LEAST_RATE && lastReadAt - steadySince >= STEADY_NANOS ? rate : 0;
     }
 
     private double steadyTotal() {
         return steady()
                 + others.values().stream()
-                        .mapToDouble(heard -> heard.report.steady)
+                        .mapToDouble(heard -> heard.report.usual)
                         .sum();
     }
 }

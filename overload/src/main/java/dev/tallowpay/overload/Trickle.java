@@ -32,7 +32,13 @@ public final class Trickle {
     }
 
     public boolean tryTake(long now) {
-        if (dry(now)) {
+        return tryTake(now, 0);
+    }
+
+    /** Leaves a part of the depth to others. */
+    boolean tryTake(long now, double keptPart) {
+        fill(now);
+        if (tokens < 1 + keptPart * depth) {
             return false;
         }
         tokens--;

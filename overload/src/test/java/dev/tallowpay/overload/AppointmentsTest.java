@@ -17,7 +17,7 @@ class AppointmentsTest {
     private final Timeline time = new Timeline();
     private final SplittableRandom random = new SplittableRandom(7);
     private final RetryBudget budget = new RetryBudget(time);
-    private final AppointmentBook book = new AppointmentBook(time, random);
+    private final ReturnAccount account = new ReturnAccount(time);
     private final List<Double> firsts = new ArrayList<>();
     private final List<Double> retries = new ArrayList<>();
     private DoublePredicate down = t -> false;
@@ -72,6 +72,7 @@ class AppointmentsTest {
 
     @Test
     void aCallerWhoCannotWaitIsToldAtOnceAndLeavesTheSlot() {
+        var book = new AppointmentBook(time, random);
         assertThat(book.book(0.1, 60_000_000_000L)).isPresent();
         long backlog = book.backlogNanos();
         assertThat(book.book(0.1, 1_000_000_000L)).isEmpty();
@@ -95,7 +96,9 @@ class AppointmentsTest {
         time.arrivals(t -> rate, random, () -> {
             firsts.add(time.seconds());
             budget.fund(RetryBudget.MAX_SHARE);
+            account.firstAttempt(1);
             if (down.test(time.seconds())) {
+                account.leftUnanswered();
                 hit++;
                 refuse(time.seconds() + patience);
             }
@@ -105,7 +108,7 @@ class AppointmentsTest {
 
     private void refuse(double givesUpAt) {
         long patience = (long) ((givesUpAt - time.seconds()) * 1e9);
-        OptionalLong wait = book.book(RetryBudget.MAX_SHARE * budget.firstAttemptsPerSecond(), patience);
+        OptionalLong wait = account.book(7, RetryBudget.MAX_SHARE, 0.05, patience);
         wait.ifPresent(nanos -> time.after(nanos / 1e9, () -> {
             retries.add(time.seconds());
             if (budget.admitBooked() && !down.test(time.seconds())) {

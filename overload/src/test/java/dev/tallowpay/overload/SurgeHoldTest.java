@@ -8,30 +8,77 @@ import org.junit.jupiter.api.Test;
 
 class SurgeHoldTest {
     private final Timeline time = new Timeline();
-    private final SurgeHold hold = new SurgeHold(time, 0);
-    private final int[] passed = new int[30];
+    private final SurgeHold hold = new SurgeHold(time);
+    private final int[] passed = new int[60];
+    private int held;
 
     @Test
     void honestGrowthPassesAtOnce() {
-        run(t -> t < 10 ? 1000 : 4000, 0);
-        assertThat(passed[10]).isGreaterThan(3800);
+        run(t -> t < 10 ? 1000 : 4000, () -> arrive(time.nanos()));
+        assertThat(held).isZero();
     }
 
     @Test
-    void afterAGapTrafficIsHeldAtItsOldRateForAsLongAsTheGap() {
-        run(t -> t < 10 ? 1000 : 4000, 4);
+    void afterAGapTrafficIsHeldNearItsOldRateUntilTheShortfallIsMadeUp() {
+        run(t -> t < 10 ? 1000 : 2000, () -> arriveUnlessWithin(9.99, 13.99));
         assertThat(passed[14]).isBetween(950, 1100);
         assertThat(passed[17]).isBetween(950, 1100);
-        assertThat(passed[19]).isGreaterThan(3800);
+        assertThat(passed[19]).isGreaterThan(1900);
     }
 
-    private void run(DoubleUnaryOperator rate, double gap) {
-        time.arrivals(rate, new SplittableRandom(5), () -> {
-            boolean cutOff = time.seconds() >= 9.99 && time.seconds() < 9.99 + gap;
-            if (!cutOff && !hold.isSurge()) {
-                passed[(int) time.seconds()]++;
+    @Test
+    void growthAfterASilenceLosesLittleMoreThanTheSilenceLeftMissing() {
+        run(t -> t < 12 ? 1000 : 4000, () -> arriveUnlessWithin(10, 10.3));
+        assertThat(held).isBetween(150, 400);
+    }
+
+    @Test
+    void ourOwnPauseIsNoSilence() {
+        run(t -> 1000, () -> {
+            if (within(10, 10.3)) {
+                time.after(10.3 - time.seconds(), () -> arrive(10_000_000_000L));
+            } else {
+                arrive(time.nanos());
             }
         });
+        assertThat(held).isZero();
+    }
+
+    @Test
+    void aPauseOfTheCallersThatIsMadeUpAtOnceLeavesNoHold() {
+        run(
+                t -> t < 12 ? 10_000 : 20_000,
+                () -> time.after(within(10, 10.3) ? 10.3 - time.seconds() : 0, () -> arrive(time.nanos())));
+        assertThat(passed[12]).isGreaterThan(19_500);
+    }
+
+    @Test
+    void trafficThatAlwaysComesInBatchesIsNeverHeld() {
+        run(t -> 1000, () -> time.after(Math.ceil(time.seconds()) - time.seconds(), () -> arrive(time.nanos())));
+        assertThat(held).isZero();
+    }
+
+    private boolean within(double from, double to) {
+        return time.seconds() >= from && time.seconds() < to;
+    }
+
+    private void arriveUnlessWithin(double from, double to) {
+        if (!within(from, to)) {
+            arrive(time.nanos());
+        }
+    }
+
+    private void arrive(long arrivedAt) {
+        hold.arrived(arrivedAt, false);
+        if (hold.admits(SurgeHold.Rank.MARKED_FIRST)) {
+            passed[(int) time.seconds()]++;
+        } else {
+            held++;
+        }
+    }
+
+    private void run(DoubleUnaryOperator rate, Runnable arrival) {
+        time.arrivals(rate, new SplittableRandom(5), arrival);
         time.runUntil(25);
     }
 }

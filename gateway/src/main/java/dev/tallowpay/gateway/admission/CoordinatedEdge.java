@@ -50,10 +50,7 @@ public final class CoordinatedEdge implements Edge {
         paths = new Paths(loop, node.roster().shards(), retryShare, metrics);
         var neighbours = new Neighbours(node);
         reception = new Reception(
-                loop,
-                new UnansweredIntentions(loop, neighbours),
-                RowHolds.forUnmarked(loop, neighbours, memory),
-                RowHolds.forMarked(loop, neighbours));
+                loop, new UnansweredIntentions(loop, neighbours), RowHold.start(loop, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
         shutGates = new ShutGates(node.roster().shards());
     }
@@ -96,19 +93,19 @@ public final class CoordinatedEdge implements Edge {
 
     private void receive(Flow flow, int shard, Arrival attempt, long now, Consumer<Verdict> done, Onward onward) {
         RetryPath path = paths.of(flow, shard);
-        Visit visit = reception.recognise(attempt);
+        Visit visit = reception.recognise(attempt, path);
         metrics.arrived(flow, visit);
+        Consumer<Reply> end = reply -> finish(flow, seeOff(attempt, visit, path, reply), done);
         if (attempt.workDeadline().expiredAt(now)) {
-            finish(flow, new Verdict(new Reply.Refused(Cause.EXPIRED), reception.afterOwnSilence(attempt)), done);
+            end.accept(new Reply.Refused(Cause.EXPIRED));
             return;
         }
-        Consumer<Reply> end = reply -> finish(flow, seeOff(attempt, visit, path, reply), done);
         if (staleWork.shouldDrop(now - attempt.arrivedAt())) {
             end.accept(new Reply.Refused(Cause.OVERLOADED));
             return;
         }
         path.observeWait(now - attempt.arrivedAt());
-        Reception.Entry entry = reception.admit(visit, path);
+        Reception.Entry entry = reception.admit(attempt, visit, path);
         if (entry == Reception.Entry.REFUSED) {
             end.accept(new Reply.Refused(Cause.RETRY_BUDGET));
             return;

@@ -19,8 +19,7 @@ final class Neighbours {
     enum Topic {
         INTENTIONS,
         INTENTIONS_TO_PASS_ON,
-        UNMARKED_TRAFFIC,
-        MARKED_TRAFFIC
+        TRAFFIC
     }
 
     private static final int LARGEST_SINGLE_ROW = 8;

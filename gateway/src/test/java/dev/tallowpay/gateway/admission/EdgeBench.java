@@ -31,22 +31,29 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Real edges in virtual time, in front of a pricing tier that refuses everything while it is down. */
-final class EdgeBench implements Loop {
+/** Real edges in virtual time. Unless it is replaced, their pricing tier refuses everything while it is down. */
+final class EdgeBench {
     static final long SECOND = 1_000_000_000L;
 
-    private record Event(long at, Runnable action) {}
+    private record Event(long at, long order, Runnable action) {}
 
     /** Calls that reached the pricing tier while it was up, in each tenth of a second. */
     final int[] forwarded = new int[1200];
 
     boolean down;
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::at));
+    Service pricing = (call, done) -> {
+        forwarded[(int) (nanos() * 10 / SECOND)] += down ? 0 : 1;
+        done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));
+    };
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
     private final Roster roster;
     private long now;
+    private long order;
 
     EdgeBench(int count) {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
@@ -85,6 +92,11 @@ final class EdgeBench implements Loop {
                         done);
     }
 
+    /** Hands an attempt to a gateway, which reads it as soon as it runs. */
+    void submit(int gateway, Attempt attempt, Consumer<Verdict> done) {
+        gateways.get(gateway).run(() -> edges.get(gateway).submit(attempt, done));
+    }
+
     /** Sends an unmarked request that has no key. */
     void ask(Request request, long intention, Consumer<Verdict> done) {
         edges.getFirst()
@@ -107,8 +119,20 @@ final class EdgeBench implements Loop {
                         done);
     }
 
-    /** Replaces a gateway that has had no traffic for a while by a new process, which finds what the old one saved. */
+    void pause(int index) {
+        gateways.get(index).paused = true;
+    }
+
+    void resume(int index) {
+        Gateway gateway = gateways.get(index);
+        gateway.paused = false;
+        gateway.overdue.forEach(Runnable::run);
+        gateway.overdue.clear();
+    }
+
+    /** Replaces a gateway by a new process, which finds what the old one saved. */
     void restart(int index) {
+        pause(index);
         Gateway old = gateways.get(index);
         var fresh = new Gateway(old.self);
         fresh.savedRate = old.savedRate;
@@ -126,45 +150,21 @@ final class EdgeBench implements Loop {
         now = nanos;
     }
 
-    @Override
-    public long nanos() {
+    long nanos() {
         return now;
     }
 
-    @Override
-    public void after(Duration delay, Runnable task) {
-        events.add(new Event(now + delay.toNanos(), task));
+    void after(Duration delay, Runnable task) {
+        at(now + delay.toNanos(), task);
     }
 
-    @Override
-    public void execute(Runnable task) {
-        after(Duration.ZERO, task);
+    void at(long nanos, Runnable task) {
+        events.add(new Event(Math.max(now, nanos), order++, task));
     }
 
-    @Override
-    public void atEndOfTurn(Runnable action) {
-        execute(action);
-    }
-
-    @Override
-    public long previousPoll() {
-        return now;
-    }
-
-    @Override
-    public void every(Duration period, Runnable task) {
-        after(period, () -> {
-            task.run();
-            every(period, task);
-        });
-    }
-
-    @Override
-    public EventLoop netty() {
-        throw new UnsupportedOperationException();
-    }
-
-    private final class Gateway implements Node, Messenger, RateMemory {
+    private final class Gateway implements Node, Loop, Messenger, RateMemory {
+        private final List<Runnable> overdue = new ArrayList<>();
+        private boolean paused;
         private double savedRate;
         private long savedAt;
         private final Peer self;
@@ -177,6 +177,52 @@ final class EdgeBench implements Loop {
 
         Edge start() {
             return new CoordinatedEdge(this, RetryBudget.MAX_SHARE, this);
+        }
+
+        void run(Runnable task) {
+            if (paused) {
+                overdue.add(task);
+            } else {
+                task.run();
+            }
+        }
+
+        @Override
+        public long nanos() {
+            return now;
+        }
+
+        @Override
+        public void after(Duration delay, Runnable task) {
+            at(now + delay.toNanos(), () -> run(task));
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            after(Duration.ZERO, task);
+        }
+
+        @Override
+        public void atEndOfTurn(Runnable action) {
+            execute(action);
+        }
+
+        @Override
+        public long previousPoll() {
+            return now;
+        }
+
+        @Override
+        public void every(Duration period, Runnable task) {
+            after(period, () -> {
+                task.run();
+                every(period, task);
+            });
+        }
+
+        @Override
+        public EventLoop netty() {
+            throw new UnsupportedOperationException();
         }
 
         @Override
@@ -194,15 +240,13 @@ final class EdgeBench implements Loop {
 
         @Override
         public Service dependency(Tier tier) {
-            return (call, done) -> {
-                forwarded[(int) (now * 10 / SECOND)] += down ? 0 : 1;
-                done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));
-            };
+            return (call, done) -> pricing.call(call, reply -> run(() -> done.accept(reply)));
         }
 
         @Override
         public boolean send(Peer to, byte[] message) {
-            after(Duration.ofMillis(1), () -> gateways.get(to.index()).receiver.accept(self, message));
+            Gateway reader = gateways.get(to.index());
+            reader.after(Duration.ofMillis(1), () -> reader.receiver.accept(self, message));
             return true;
         }
 
@@ -223,7 +267,7 @@ final class EdgeBench implements Loop {
 
         @Override
         public Loop loop() {
-            return EdgeBench.this;
+            return this;
         }
 
         @Override

@@ -18,9 +18,6 @@ interface Desk {
 
     Hint unanswered(Request request, Visit visit, double shareBelow);
 
-    /** For a request that was over before it could be looked at. */
-    Hint expired(Request request);
-
     /** The least retry share of this service and those below. */
     double share();
 }

@@ -41,7 +41,7 @@ public final class Door {
         Visit visit = desk.recognise(request);
         Deadline deadline = position.edge() ? request.workDeadline() : request.deadline();
         if (deadline.expiredAt(clock.nanos())) {
-            return new Stay.Refused(Trouble.EXPIRED, desk.expired(request));
+            return new Stay.Refused(Trouble.EXPIRED, desk.unanswered(request, visit, 1));
         }
         Reception.Entry entry =
                 staleWork.shouldDrop(queuedNanos) ? Reception.Entry.REFUSED : desk.admit(request, visit, queuedNanos);

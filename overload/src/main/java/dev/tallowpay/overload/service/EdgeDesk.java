@@ -18,23 +18,19 @@ final class EdgeDesk implements Desk {
     private final RetryPath path;
 
     EdgeDesk(double share, Clock clock) {
-        reception = new Reception(
-                clock,
-                new Keys(new RecentHashes(REMEMBERED_KEYS, clock)),
-                new SurgeHold(clock, 0),
-                new SurgeHold(clock, 0));
+        reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)), new SurgeHold(clock));
         path = new RetryPath(clock, new RateMeter(clock.nanos()), share);
     }
 
     @Override
     public synchronized Visit recognise(Request request) {
-        return reception.recognise(request);
+        return reception.recognise(request, path);
     }
 
     @Override
     public synchronized Reception.Entry admit(Request request, Visit visit, long queuedNanos) {
         path.observeWait(queuedNanos);
-        return reception.admit(visit, path);
+        return reception.admit(request, visit, path);
     }
 
     @Override
@@ -47,11 +43,6 @@ final class EdgeDesk implements Desk {
     public synchronized Hint unanswered(Request request, Visit visit, double shareBelow) {
         path.learn(false, shareBelow);
         return reception.seeOff(request, visit, path);
-    }
-
-    @Override
-    public synchronized Hint expired(Request request) {
-        return reception.afterOwnSilence(request);
     }
 
     @Override

@@ -43,11 +43,6 @@ final class InnerDesk implements Desk {
     }
 
     @Override
-    public Hint expired(Request request) {
-        return UNBOOKED;
-    }
-
-    @Override
     public double share() {
         return share;
     }

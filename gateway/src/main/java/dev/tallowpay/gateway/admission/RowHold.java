@@ -1,0 +1,44 @@
+package dev.tallowpay.gateway.admission;
+
+import dev.tallowpay.gateway.admission.Neighbours.Topic;
+import dev.tallowpay.overload.SurgeHold;
+import dev.tallowpay.overload.SurgeHold.Report;
+import dev.tallowpay.rpc.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+
+/** Keeps a gateway's {@link SurgeHold} in step with the rest of its row, and across a restart. */
+final class RowHold {
+    private static final Duration SAVE_PERIOD = Duration.ofSeconds(1);
+    private static final int REPORT_BYTES = Integer.BYTES + 2 * Double.BYTES + Long.BYTES;
+
+    private RowHold() {}
+
+    static SurgeHold start(Loop loop, Neighbours neighbours, RateMemory memory) {
+        var hold = new SurgeHold(
+                loop,
+                neighbours.row().size(),
+                report -> neighbours.send(neighbours.row(), Topic.TRAFFIC, write(report)));
+        neighbours.listen(Topic.TRAFFIC, (from, figures) -> hold.heard(from.index(), read(figures)));
+        memory.recall(hold::resume);
+        loop.every(SurgeHold.REPORT_PERIOD, hold::report);
+        loop.every(SAVE_PERIOD, () -> {
+            if (hold.usualTotal() > 0) {
+                memory.save(hold.usualTotal());
+            }
+        });
+        return hold;
+    }
+
+    private static ByteBuffer write(Report report) {
+        return ByteBuffer.allocate(REPORT_BYTES)
+                .putInt(report.arrivals())
+                .putDouble(report.demand())
+                .putDouble(report.usual())
+                .putLong(report.silenceNanos());
+    }
+
+    private static Report read(ByteBuffer figures) {
+        return new Report(figures.getInt(), figures.getDouble(), figures.getDouble(), figures.getLong());
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.Simulation.CALM_S;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.admission.Mishap.Kind;
+import dev.tallowpay.gateway.admission.Simulation.Figures;
+import dev.tallowpay.gateway.admission.Simulation.Load;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The bound at the gateways and behind them, in a {@link Simulation}. {@code -Dstorms=1000} draws more storms. */
+class AmplificationTest {
+    private static final Load OURS = new Load(2, 4000, 30, 0);
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("storms", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void holdsInAStorm(int seed) {
+        var random = new SplittableRandom(seed);
+        int gateways = new int[] {1, 2, 2, 4, 8}[random.nextInt(5)];
+        int perSecond = Math.max(500 * gateways, random.nextInt(2000, 6000));
+        int patienceS = new int[] {10, 30, 30, 90}[random.nextInt(4)];
+        var load = new Load(gateways, perSecond, patienceS, random.nextInt(4) == 0 ? 0.5 : 0);
+
+        withinBound(load, Mishap.storm(gateways, CALM_S, random), seed);
+    }
+
+    /** The end of a delay is watched for only for 20 s. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DELAY")
+    void holdsInAFaultOfAMinute(Kind kind) {
+        withinBound(OURS, List.of(new Mishap(kind, 2, CALM_S, CALM_S + 60)), 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STALL,DROP", "DROP,STALL", "STALL,CRASH", "CRASH,STALL", "STALL,FREEZE"})
+    void holdsWhenOneFaultOfTenSecondsFollowsAnother(Kind first, Kind second) {
+        withinBound(
+                new Load(2, 8000, 30, 0),
+                List.of(new Mishap(first, 2, CALM_S, CALM_S + 10), new Mishap(second, 2, CALM_S + 10, CALM_S + 20)),
+                1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STALL,  2,  2,  4, 30, 0,   0.999",
+        "STALL,  2,  2,  4, 30, 0.5, 0.999",
+        "STALL,  2,  2, 10, 30, 0,   0.44",
+        "STALL,  2,  2, 10, 90, 0,   0.999",
+        "FREEZE, 2,  2,  4, 30, 0,   0.5",
+        "FREEZE, 2,  1, 10, 90, 0,   0.999",
+        "FREEZE, 12, 1, 10, 30, 0,   0.999",
+        "DELAY,  2,  2, 10, 30, 0,   0.999"
+    })
+    void checkoutsFinish(Kind kind, int gateways, int hit, int seconds, int patienceS, double foreign, double share) {
+        var load = new Load(gateways, 6000, patienceS, foreign);
+
+        Figures figures = withinBound(load, List.of(new Mishap(kind, hit, CALM_S, CALM_S + seconds)), 1);
+
+        assertThat(figures.finished()).isGreaterThanOrEqualTo(share);
+    }
+
+    private static Figures withinBound(Load load, List<Mishap> mishaps, long seed) {
+        Figures figures = new Simulation(load, mishaps, seed).run();
+        assertThat(Math.max(figures.atGateways(), figures.behindGateways()))
+                .as("%s under %s: %s", load, mishaps, figures)
+                .isLessThanOrEqualTo(1.2);
+        return figures;
+    }
+}

@@ -1,0 +1,339 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+
+import com.google.protobuf.Empty;
+import dev.tallowpay.client.Intention;
+import dev.tallowpay.client.Outcome;
+import dev.tallowpay.client.Survey;
+import dev.tallowpay.gateway.admission.Mishap.Kind;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Trickle;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Devices that run the real {@link Intention} against real edges, in virtual time, judged by the windows of the
+ * promise. The network and the tiers behind the gateways are models, and have no queues.
+ */
+final class Simulation {
+    /**
+     * Who calls.
+     *
+     * @param foreignShare of the calls, those of a client that marks nothing and retries after 1, 2, 4 and 8 s
+     */
+    record Load(int gateways, int perSecond, int patienceS, double foreignShare) {}
+
+    /**
+     * What came of it.
+     *
+     * @param atGateways the worst window of our own client's attempts
+     * @param behindGateways the worst window of all calls that the gateways passed on
+     * @param finished of our client's calls that began during a fault, the share that was applied
+     * @param meanWaitS how long those took
+     */
+    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS) {}
+
+    /** Faults start no sooner. */
+    static final int CALM_S = 10;
+
+    private static final long MILLI = SECOND / 1000;
+    private static final long BUDGET = 2 * SECOND;
+    private static final long STALL_NOTICED = 150 * MILLI;
+    private static final long[] TCP_SENDS = {0, 200 * MILLI, 600 * MILLI, 1400 * MILLI};
+    private static final int FOREIGN_RETRIES = 4;
+    private static final int STEPS_PER_S = 10;
+    private static final Reply ANSWER = new Reply.Answer(new byte[0]);
+
+    private final Load load;
+    private final List<Mishap> mishaps;
+    private final SplittableRandom random;
+    private final EdgeBench bench;
+    private final Trickle capacity;
+    private final int steps;
+    private final int[] organic;
+    private final int[] ourOrganic;
+    private final int[] ourAttempts;
+    private final int[] passedOn;
+    private int hit;
+    private int finished;
+    private long waited;
+
+    Simulation(Load load, List<Mishap> mishaps, long seed) {
+        this.load = load;
+        this.mishaps = mishaps;
+        random = new SplittableRandom(seed);
+        bench = new EdgeBench(load.gateways);
+        capacity = new Trickle(1.5 * load.perSecond, 0.05 * load.perSecond, 0);
+        double lastEndS = mishaps.stream().mapToDouble(Mishap::toS).max().orElseThrow();
+        steps = STEPS_PER_S * ((int) lastEndS + load.patienceS + 3);
+        organic = new int[steps + 1];
+        ourOrganic = new int[steps + 1];
+        ourAttempts = new int[steps + 1];
+        passedOn = new int[steps + 1];
+    }
+
+    Figures run() {
+        bench.pricing = this::serve;
+        mishaps.forEach(this::schedule);
+        arrive();
+        bench.runUntil(steps * SECOND / STEPS_PER_S);
+        double calmPerStep =
+                Arrays.stream(ourOrganic, 0, CALM_S * STEPS_PER_S).average().orElseThrow();
+        return new Figures(
+                worstWindow(ourAttempts, ourOrganic, calmPerStep),
+                worstWindow(passedOn, organic, 0),
+                (double) finished / hit,
+                (double) waited / finished / SECOND);
+    }
+
+    private void schedule(Mishap mishap) {
+        for (int i = 0; i < mishap.gateways(); i++) {
+            int gateway = i;
+            if (mishap.kind() == Kind.FREEZE || mishap.kind() == Kind.CRASH) {
+                Runnable undo =
+                        mishap.kind() == Kind.CRASH ? () -> bench.restart(gateway) : () -> bench.resume(gateway);
+                bench.at(mishap.from(), () -> bench.pause(gateway));
+                bench.at(mishap.to(gateway), undo);
+            }
+        }
+    }
+
+    private void arrive() {
+        int perSecond = load.perSecond * (active(Kind.OVERLOAD, 0, bench.nanos()) == null ? 1 : 3);
+        bench.at(bench.nanos() + (long) (random.nextExponential() * SECOND / perSecond), () -> {
+            count(organic);
+            if (random.nextDouble() < load.foreignShare) {
+                sendForeign(random.nextLong(), 0);
+            } else {
+                count(ourOrganic);
+                new Device().send();
+            }
+            arrive();
+        });
+    }
+
+    private void serve(Call call, Consumer<Reply> done) {
+        long now = bench.nanos();
+        Mishap stall = active(Kind.STALL, 0, now);
+        if (stall != null && now - stall.from() > STALL_NOTICED) {
+            done.accept(new Reply.Refused(Cause.STALLED));
+            return;
+        }
+        count(passedOn);
+        if (stall != null) {
+            bench.at(call.context().deadline().nanos(), () -> done.accept(new Reply.Unknown(Cause.EXPIRED)));
+            return;
+        }
+        boolean weak = active(Kind.BROWNOUT, 0, now) != null || active(Kind.CRASH, 0, now - SECOND) != null;
+        done.accept(
+                (weak && random.nextBoolean()) || !capacity.tryTake(now)
+                        ? new Reply.Refused(Cause.OVERLOADED)
+                        : ANSWER);
+    }
+
+    private void sendForeign(long key, int retries) {
+        Runnable again = () -> {
+            if (retries < FOREIGN_RETRIES) {
+                bench.at(bench.nanos() + (SECOND << retries), () -> sendForeign(key, retries + 1));
+            }
+        };
+        int gateway = random.nextInt(load.gateways);
+        for (int tried = 1; tried < load.gateways && refusesConnections(gateway); tried++) {
+            gateway = (gateway + 1) % load.gateways;
+        }
+        if (refusesConnections(gateway)) {
+            again.run();
+            return;
+        }
+        new Exchange(key, 0, 0, null, BUDGET).send(gateway, BUDGET, verdict -> {
+            if (verdict == null || !(verdict.reply() instanceof Reply.Answer)) {
+                again.run();
+            }
+        });
+    }
+
+    private boolean refusesConnections(int gateway) {
+        return active(Kind.CRASH, gateway, bench.nanos()) != null || active(Kind.RESET, gateway, bench.nanos()) != null;
+    }
+
+    private boolean repliesToSurvey(int gateway, long at) {
+        return mishaps.stream()
+                .noneMatch(
+                        each -> !each.kind().behindGateways() && each.kind() != Kind.DELAY && each.hits(gateway, at));
+    }
+
+    private @Nullable Mishap active(Kind kind, int gateway, long at) {
+        for (Mishap mishap : mishaps) {
+            if (mishap.kind() == kind && mishap.hits(gateway, at)) {
+                return mishap;
+            }
+        }
+        return null;
+    }
+
+    private void count(int[] byStep) {
+        byStep[(int) (bench.nanos() * STEPS_PER_S / SECOND)]++;
+    }
+
+    /** Over windows of a second, widened to hold 1,000 organic calls. */
+    private double worstWindow(int[] attempts, int[] calls, double leastPerStep) {
+        double worst = 0;
+        for (int from = 0; from < steps; from++) {
+            int sent = 0;
+            int base = 0;
+            for (int to = from; to < steps; to++) {
+                sent += attempts[to];
+                base += calls[to];
+                if (to + 1 - from >= STEPS_PER_S && base >= 1000) {
+                    worst = Math.max(worst, sent / Math.max(base, leastPerStep * (to + 1 - from)));
+                    break;
+                }
+            }
+        }
+        return worst;
+    }
+
+    /** One call of our own client. */
+    private final class Device {
+        private final long key = random.nextLong();
+        private final long began = bench.nanos();
+        private final boolean metFault = mishaps.stream().anyMatch(each -> each.hits(0, began));
+        private final Intention intention = new Intention(
+                true, load.gateways, random.nextInt(load.gateways), began, BUDGET, load.patienceS * SECOND);
+
+        Device() {
+            hit += metFault ? 1 : 0;
+        }
+
+        void send() {
+            long now = bench.nanos();
+            if (refusesConnections(intention.gateway())) {
+                next(intention.unreachable(now, random));
+                return;
+            }
+            count(ourAttempts);
+            new Exchange(
+                            key,
+                            intention.number(),
+                            intention.patienceMillis(now) * MILLI,
+                            intention.ticket(),
+                            intention.deadlineMillis(now) * MILLI)
+                    .send(intention.gateway(), intention.timeoutNanos(now), verdict -> {
+                        if (verdict == null) {
+                            next(intention.silent(survey(now + Survey.OVERDUE_NANOS), bench.nanos(), random));
+                        } else if (verdict.reply() instanceof Reply.Answer) {
+                            finished += metFault ? 1 : 0;
+                            waited += metFault ? bench.nanos() - began : 0;
+                        } else {
+                            long hintMillis = Math.ceilDiv(verdict.retryAfterNanos(), MILLI);
+                            next(intention.answered(Outcome.REFUSED, hintMillis, verdict.ticket(), bench.nanos()));
+                        }
+                    });
+        }
+
+        private Survey survey(long at) {
+            Survey survey = intention.survey(random);
+            for (int i = 0; i < survey.size(); i++) {
+                if (repliesToSurvey(survey.witness(i), at)) {
+                    survey.replied(i);
+                }
+            }
+            return survey;
+        }
+
+        private void next(boolean again) {
+            if (again) {
+                bench.at(intention.dueAt(), this::send);
+            }
+        }
+    }
+
+    /** One attempt's way to a gateway and back. */
+    private final class Exchange {
+        private final long key;
+        private final int number;
+        private final long patience;
+        private final @Nullable String ticket;
+        private final long budget;
+        private boolean over;
+
+        Exchange(long key, int number, long patience, @Nullable String ticket, long budget) {
+            this.key = key;
+            this.number = number;
+            this.patience = patience;
+            this.ticket = ticket;
+            this.budget = budget;
+        }
+
+        /** Ends with null if there is no answer in time. */
+        void send(int gateway, long timeout, Consumer<@Nullable Verdict> done) {
+            long now = bench.nanos();
+            Consumer<@Nullable Verdict> end = verdict -> {
+                if (!over) {
+                    over = true;
+                    done.accept(verdict);
+                }
+            };
+            long arrival = arrival(gateway, now);
+            if (arrival == now) {
+                deliver(gateway, end);
+            } else if (arrival > now) {
+                bench.at(arrival, () -> deliver(gateway, end));
+            }
+            if (!over) {
+                bench.at(now + timeout, () -> end.accept(null));
+            }
+        }
+
+        /** Negative if it never arrives, or is hung up on unread. */
+        private long arrival(int gateway, long now) {
+            Mishap freeze = active(Kind.FREEZE, gateway, now);
+            Mishap hold = active(Kind.HOLD, gateway, now);
+            Mishap delay = active(Kind.DELAY, gateway, now);
+            if (freeze != null && freeze.to(gateway) - now > BUDGET) {
+                return -1;
+            }
+            if (hold != null) {
+                return hold.to(gateway);
+            }
+            if (delay != null) {
+                return Math.min(now + 200 * MILLI, delay.to(gateway));
+            }
+            for (long sent : TCP_SENDS) {
+                if (active(Kind.DROP, gateway, now + sent) == null) {
+                    return now + sent;
+                }
+            }
+            return -1;
+        }
+
+        private void deliver(int gateway, Consumer<@Nullable Verdict> end) {
+            long now = bench.nanos();
+            var attempt = new Attempt(
+                    Flow.PAYMENT,
+                    0,
+                    Empty.getDefaultInstance(),
+                    Trace.NONE,
+                    key,
+                    true,
+                    key,
+                    key,
+                    1,
+                    now,
+                    new Deadline(now + budget),
+                    number,
+                    patience,
+                    ticket);
+            bench.submit(gateway, attempt, end);
+        }
+    }
+}

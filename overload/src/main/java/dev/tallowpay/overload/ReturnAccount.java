@@ -1,0 +1,62 @@
+package dev.tallowpay.overload;
+
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that will come back from one kind of caller, booked or not. A slot cannot be taken back, so the book is
+ * filled for the traffic that is usual, and only as far as the returns that no book holds leave room. Not thread-safe.
+ */
+final class ReturnAccount {
+    /**
+     * The part of the retry share that is booked. The rest, and the bound's margin above it, is for callers who meet a
+     * silent server after the book has filled. See {@link RetryPlan#SILENCE_SPAN}.
+     */
+    private static final double BOOKED_PART = 0.93;
+
+    /** Booked and unbooked returns together, for each first attempt. The rest of the 20% absorbs chance. */
+    private static final double MOST_RETURNS = 0.17;
+
+    private final Clock clock;
+    private final UsualRate usual = new UsualRate();
+    private final RateMeter firsts;
+    private final RateMeter unbooked;
+    private @Nullable AppointmentBook book;
+
+    ReturnAccount(Clock clock) {
+        this.clock = clock;
+        firsts = new RateMeter(clock.nanos());
+        unbooked = new RateMeter(clock.nanos());
+    }
+
+    /** Counts a first attempt, of which {@code ownPart} is this server's usual traffic. */
+    void firstAttempt(double ownPart) {
+        long now = clock.nanos();
+        usual.record(now, ownPart);
+        firsts.record(now);
+    }
+
+    /** Counts a caller who chose its own time, or whose book was lost with a server. More will follow at that rate. */
+    void unbookedReturn() {
+        unbooked.record(clock.nanos());
+    }
+
+    OptionalLong book(long intention, double share, double leastRate, long patienceNanos) {
+        long now = clock.nanos();
+        if (book == null) {
+            book = new AppointmentBook(clock, new SplittableRandom(intention ^ now));
+        }
+        double room = MOST_RETURNS - unbooked.perSecond(now) / Math.max(leastRate, firsts.perSecond(now));
+        return book.book(
+                Math.min(BOOKED_PART * share, room) * Math.max(leastRate, usual.perSecond(now)), patienceNanos);
+    }
+
+    void leftUnanswered() {
+        usual.trouble();
+    }
+
+    long backlogNanos() {
+        return book == null ? 0 : book.backlogNanos();
+    }
+}

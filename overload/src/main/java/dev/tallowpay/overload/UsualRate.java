@@ -1,0 +1,63 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * The rate of traffic when nothing is wrong: the median of the last few seconds. A gap counts as one of them, however
+ * long it is, so neither it nor the burst after it moves the answer. Not thread-safe.
+ */
+final class UsualRate {
+    private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long SHORTEST_SPAN_NANOS = Duration.ofMillis(250).toNanos();
+    private static final int PERIODS = 7;
+
+    /** Light traffic takes longer periods, or chance would decide. */
+    private static final int LEAST_COUNT = 32;
+
+    /** A median of fewer periods is no better than the next one, troubled or not. */
+    private static final int LEAST_PERIODS = 3;
+
+    /** Trouble with a smaller part of a period's traffic is everyday noise. */
+    private static final double TROUBLED_PART = 0.1;
+
+    private final double[] rates = new double[PERIODS];
+    private long periods;
+    private double median;
+    private long periodFrom;
+    private double count;
+    private double troubled;
+
+    void record(long now, double weight) {
+        if (periods == 0 && count == 0) {
+            periodFrom = now;
+        } else if (now - periodFrom >= PERIOD_NANOS && count >= LEAST_COUNT) {
+            endPeriod(now);
+        }
+        count += weight;
+    }
+
+    /** Marks one request as part of some trouble. Traffic that grows in trouble may be its cause or its effect, and is not usual. */
+    void trouble() {
+        troubled++;
+    }
+
+    double perSecond(long now) {
+        // Whoever asks has usually just been counted, which at low rates would inflate the answer.
+        return periods > 0 ? median : Math.max(0, count - 1) * 1e9 / Math.max(SHORTEST_SPAN_NANOS, now - periodFrom);
+    }
+
+    private void endPeriod(long now) {
+        double rate = count * 1e9 / (now - periodFrom);
+        boolean clearlyLower = rate < median - 3 * Math.sqrt(median);
+        if (periods < LEAST_PERIODS || troubled <= TROUBLED_PART * count || clearlyLower) {
+            rates[(int) (periods++ % PERIODS)] = rate;
+            double[] sorted = Arrays.copyOf(rates, (int) Math.min(periods, PERIODS));
+            Arrays.sort(sorted);
+            median = (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        }
+        periodFrom = now;
+        count = 0;
+        troubled = 0;
+    }
+}

@@ -131,6 +131,7 @@ final class Recovery {
                 fault.endUs() == Faults.FOREVER ? null : fault.endUs() / 1e6,
                 back.seen() ? back.tookUs() / 1e6 : null,
                 Slice.share(checkouts.finished, checkouts.requests),
+                checkouts.finishing.percentileMs(50) / 1e3,
                 checkouts.requests,
                 refusals.p99Ms(),
                 (double) caught.timeouts / Math.max(1, caught.attempts),

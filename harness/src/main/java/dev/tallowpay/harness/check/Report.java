@@ -75,6 +75,7 @@ public record Report(
      * @param endS null if the fault is permanent
      * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
      * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
+     * @param checkoutsFinishedP50S how long those of them took that got an answer, retries included
      * @param refusalP99Ms from the fault's start until recovery
      * @param timeoutShare the share that timed out, of the attempts of requests that began during the fault
      */
@@ -86,6 +87,7 @@ public record Report(
             @Nullable Double endS,
             @Nullable Double recoveryS,
             @Nullable Double checkoutsFinishedShare,
+            @JsonProperty("checkouts_finished_p50_s") double checkoutsFinishedP50S,
             long checkouts,
             @JsonProperty("refusal_p99_ms") double refusalP99Ms,
             double timeoutShare,

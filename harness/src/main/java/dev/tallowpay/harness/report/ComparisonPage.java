@@ -23,7 +23,15 @@ public final class ComparisonPage {
                         + "Every policy runs in the same tiers, on the same store, under the same load.</p></header>",
                 first.scenario(), new Headline(first).setting());
         Html table = Html.table(
-                List.of("Policy", "Verdict", "Recovery", "Checkouts finished", "Worst load", "Refusal p99", "Warm p99"),
+                List.of(
+                        "Policy",
+                        "Verdict",
+                        "Recovery",
+                        "Checkouts finished",
+                        "Their median wait",
+                        "Worst load",
+                        "Refusal p99",
+                        "Warm p99"),
                 runs.stream().map(ComparisonPage::row));
         List<Chart> goodput = Charts.onOneScale(runs, Charts::goodput);
         List<Chart> amplification = runs.stream().map(Charts::amplification).toList();
@@ -41,6 +49,7 @@ public final class ComparisonPage {
                 Html.badge(run.verdict()),
                 headline.recovery(),
                 headline.finished(),
+                headline.medianWait(),
                 headline.amplification() + " at " + headline.busiestTier(),
                 Text.millis(run.refusalP99Ms()),
                 Text.millis(run.p99Ms()));

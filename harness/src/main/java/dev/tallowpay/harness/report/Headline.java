@@ -31,8 +31,8 @@ record Headline(Report run) {
         return seconds(fault.recoveryS());
     }
 
-    private static String seconds(double recoveryS) {
-        return Double.isFinite(recoveryS) ? Text.format("%.1f s", recoveryS) : "not seen";
+    private static String seconds(double seconds) {
+        return Double.isFinite(seconds) ? Text.format("%.1f s", seconds) : "not seen";
     }
 
     String finished() {
@@ -41,6 +41,14 @@ record Headline(Report run) {
                 .filter(Objects::nonNull)
                 .min(Double::compare)
                 .orElse(null));
+    }
+
+    String medianWait() {
+        return run.faults().stream()
+                .map(FaultResult::checkoutsFinishedP50S)
+                .max(Double::compare)
+                .map(Headline::seconds)
+                .orElse(Text.NONE);
     }
 
     String amplification() {

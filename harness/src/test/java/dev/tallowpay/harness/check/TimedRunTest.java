@@ -364,6 +364,7 @@ class TimedRunTest {
             }
         });
         assertThat(report.faults().getFirst().checkoutsFinishedShare()).isEqualTo(0.75);
+        assertThat(report.faults().getFirst().checkoutsFinishedP50S()).isBetween(29.0, 29.3);
         assertThat(Planted.broken(report)).containsExactly("finished_share from ours during stall");
         assertThat(report.findings().getLast().status()).isEqualTo(Status.NOT_RUN);
     }

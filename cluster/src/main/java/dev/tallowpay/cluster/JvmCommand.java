@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.rpc.Tier;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
 
 /** The command line of a node's JVM. journal/jvm-footprint.md has the measurements behind the flags. */
 final class JvmCommand {
-    /** Set by the launcher script to where the AOT cache is, if it has been made. */
+    /** Set by the launcher script to the folder of AOT caches, which may not have been made. */
     private static final String AOT_CACHE_PROPERTY = "tallowpay.aot.cache";
 
     private static final List<String> FLAGS = List.of(
@@ -23,6 +24,15 @@ final class JvmCommand {
             // The compiler would leave out branches never taken, and throw the code away at the first refusal.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
+            // With these limits C2 takes under half the CPU, and its code is as fast: no loop here is arithmetic.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=9",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopUnrollLimit=0",
+            "-XX:-LoopUnswitching",
+            "-XX:-PartialPeelLoop",
+            "-XX:-UseSuperWord",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
@@ -30,20 +40,20 @@ final class JvmCommand {
             // Sampling exemplars takes a thread that wakes 20 times a second.
             "-Dio.prometheus.metrics.exemplars_enabled=false");
 
+    /** When CPU is short a gateway must still read and refuse at once, while the tiers behind it can be sent less. */
+    private static final List<String> BELOW_GATEWAYS = List.of("nice", "-n", "5");
+
     private final Folder folder;
     private final Topology topology;
+    private final boolean besideGateway;
     private final List<String> common = new ArrayList<>(FLAGS);
 
-    JvmCommand(Folder folder, Topology topology) {
+    /** @param besideGateway whether this machine runs a gateway */
+    JvmCommand(Folder folder, Topology topology, boolean besideGateway) {
+        this.besideGateway = besideGateway;
         this.folder = folder;
         this.topology = topology;
         common.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-        Path cache = Path.of(System.getProperty(AOT_CACHE_PROPERTY, ""));
-        if (Files.isRegularFile(cache)) {
-            // Mapped where it was made to lie, the cache's pages stay clean and all nodes share them.
-            common.addAll(
-                    List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
-        }
         // A node runs in the cluster's folder, where relative entries would mean something else.
         common.add("-cp");
         common.add(Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
@@ -52,11 +62,39 @@ final class JvmCommand {
                 .collect(Collectors.joining(File.pathSeparator)));
     }
 
+    static Path aotCache(Path caches, Tier tier) {
+        return caches.resolve(tier.label() + ".aot");
+    }
+
+    private static List<String> aotFlags(Tier tier) {
+        String caches = System.getProperty(AOT_CACHE_PROPERTY, "");
+        Path cache = aotCache(Path.of(caches), tier);
+        if (caches.isEmpty() || !Files.isRegularFile(cache)) {
+            return List.of();
+        }
+        return List.of(
+                "-XX:AOTCache=" + cache,
+                // Mapped where it was made to lie, the cache's pages stay clean and the tier's nodes share them.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:ArchiveRelocationMode=0",
+                // With a trained profile, a method goes from C1's fast code to C2 at its first report to the JVM.
+                // Reporting after 2^16 calls, not 2^11, keeps C2 for the methods that will repay it.
+                "-XX:Tier2InvokeNotifyFreqLog=16",
+                "-XX:Tier2BackedgeNotifyFreqLog=19",
+                // What the training never ran, such as TLS, would wait 100 and 250 times as long as usual for each
+                // compiler.
+                "-XX:Tier0ProfileDelayFactor=1",
+                "-XX:Tier2ProfileDelayFactor=1");
+    }
+
     ProcessBuilder of(Slot slot, Launch launch) {
         TierPlan plan = topology.tier(slot.tier());
         List<String> words = new ArrayList<>(launch.prefix());
         if (launch.detached()) {
             words.addFirst("setsid");
+        }
+        if (besideGateway && slot.tier() != Tier.GATEWAY) {
+            words.addAll(BELOW_GATEWAYS);
         }
         if (!plan.cpus().isEmpty()) {
             words.addAll(List.of(
@@ -64,6 +102,7 @@ final class JvmCommand {
         }
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(common);
+        words.addAll(aotFlags(slot.tier()));
         // Untouched heap costs no memory, so only the young generation, which is all touched, is kept small.
         words.addAll(List.of(
                 "-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m", "-Xmn" + plan.heapMib() / 8 + "m"));

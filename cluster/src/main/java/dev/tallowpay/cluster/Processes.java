@@ -40,20 +40,17 @@ final class Processes {
         }
     }
 
-    /** Launches one process for these slots. Only the training run has more than one slot to a process. */
-    Process launch(List<Slot> slots, ProcessBuilder command) {
+    void launch(Slot slot, ProcessBuilder command) {
         command.directory(folder.dir().toFile())
                 .redirectInput(new File("/dev/null"))
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        folder.log(slots.getFirst()).toFile()))
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(folder.log(slot).toFile()))
                 .redirectErrorStream(true);
         try {
             Process process = command.start();
-            ProcessId.of(process.pid())
-                    .ifPresent(id -> slots.forEach(slot -> folder.write(pidFile(slot), id.format())));
-            return process;
+            ProcessId.of(process.pid()).ifPresent(id -> folder.write(pidFile(slot), id.format()));
         } catch (IOException e) {
-            throw new ClusterException("cannot launch " + slots.getFirst().name(), e);
+            throw new ClusterException("cannot launch " + slot.name(), e);
         }
     }
 

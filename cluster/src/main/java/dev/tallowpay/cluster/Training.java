@@ -1,110 +1,130 @@
 package dev.tallowpay.cluster;
 
-import dev.tallowpay.node.AllInOne;
+import dev.tallowpay.node.Main;
+import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.net.Proxy;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * Makes the AOT cache that all nodes start from. One JVM runs a whole tiny cluster while this one sends it each kind of
- * request, so the cache holds what any tier needs and nothing of the client's.
+ * Makes the AOT caches that nodes start from, one for each tier. A cluster takes every kind of request and loses some
+ * nodes, while one node of each tier records the classes that it loads and how its code behaves.
+ *
+ * <p>The volume matters as much as the variety. Only a method that C2 compiled here leaves a profile, and only
+ * with a profile can a node skip the slow code that would gather one.
  */
 public final class Training {
-    private static final int ROUNDS = 20;
-    private static final Duration LIMIT = Duration.ofMinutes(2);
-    private static final String BASKET = "\"merchant\": \"m\", \"items\": [{\"sku\": \"a\", \"quantity\": 2}]";
+    private static final int VISITS_BEFORE = 300;
+    private static final int VISITS_AFTER = 1_000;
+    private static final Duration STALL = Duration.ofMillis(600);
+    /** Thresholds are lowered so that seconds of load stand for minutes; any lower, and C2 would distrust the counts. */
+    private static final List<String> RECORDING = List.of("-XX:CompileThresholdScaling=0.25");
+    /** The other nodes live too briefly to repay C2. */
+    private static final List<String> SUPPORTING = List.of("-XX:TieredStopAtLevel=1");
 
-    private Training() {}
+    private final Path caches;
+    private final Cluster cluster;
+    private final Set<String> recorders = ConcurrentHashMap.newKeySet();
 
-    /** Takes the path of the cache to make. */
+    private Training(Path dir, Path caches) {
+        this.caches = caches;
+        this.cluster = Cluster.init(dir, topology()).launching(this::launch);
+    }
+
+    /** Takes the path of the folder of caches to make. */
     public static void main(String[] args) throws IOException, InterruptedException {
-        Path cache = Path.of(args[0]);
         Path draft = Path.of(args[0] + ".draft");
+        Folders.delete(draft);
         Path dir = Files.createTempDirectory("tallowpay-training");
+        Training training = new Training(dir, Files.createDirectories(draft));
+        Runtime.getRuntime().addShutdownHook(new Thread(training::cleanUp));
+        training.run();
+        Files.move(draft, Path.of(args[0]), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Every node has a neighbour and the shard another to settle with. A spare stays down once it is killed. */
+    private static Topology topology() {
+        Topology topology = Topology.load("small");
+        for (Tier tier : List.of(Tier.PRICING, Tier.LEDGER)) {
+            topology = topology.withTier(tier, topology.tier(tier).withNodes(1, 1));
+        }
+        return topology;
+    }
+
+    private Launch launch(Slot slot) {
+        List<String> flags = recorders.contains(slot.name())
+                ? Stream.concat(RECORDING.stream(), Stream.of("-XX:AOTCacheOutput=" + cacheOf(slot)))
+                        .toList()
+                : SUPPORTING;
+        return new Launch(Main.class.getName(), flags, Map.of(), List.of(), false);
+    }
+
+    private void run() throws IOException, InterruptedException {
+        recorders.addAll(List.of("gateway-0", "pricing-0", "ledger-0"));
+        cluster.up();
+        cluster.start(slots("pricing-1", "ledger-1"));
+        try (Visitors visitors = new Visitors(cluster, cluster.slot("gateway-0"))) {
+            visitors.come(VISITS_BEFORE);
+            visitors.comeDuring(this::crash, VISITS_AFTER);
+        }
+        collectCaches(recorders.stream().map(cluster::slot).toList());
+    }
+
+    /** The store's recorder starts only now, so that it has a log to replay. It is killed last, and so is elected. */
+    private void crash() {
+        cluster.kill(slots("pricing-1", "ledger-1", "store-1", "store-2"));
+        LockSupport.parkNanos(STALL.toNanos());
+        cluster.kill(slots("store-0"));
+        recorders.add("store-0");
+        cluster.up();
+    }
+
+    /** A JVM writes its cache as it exits. */
+    private void collectCaches(List<Slot> recording) throws IOException {
+        for (Slot slot : recording) {
+            slot.adminUrl()
+                    .resolve("/metrics")
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY)
+                    .getInputStream()
+                    .close();
+        }
+        cluster.kill(cluster.slots().stream()
+                .filter(slot -> !recording.contains(slot))
+                .toList());
+        new Processes(new Folder(cluster.dir())).terminate(recording);
+        for (Slot slot : recording) {
+            if (!Files.exists(cacheOf(slot))) {
+                throw new ClusterException(
+                        slot.name() + " made no cache, having logged:\n" + Files.readString(cluster.logFile(slot)));
+            }
+        }
+    }
+
+    private Path cacheOf(Slot slot) {
+        return JvmCommand.aotCache(caches, slot.tier());
+    }
+
+    private List<Slot> slots(String... names) {
+        return Stream.of(names).map(cluster::slot).toList();
+    }
+
+    private void cleanUp() {
+        cluster.kill(cluster.slots());
         try {
-            run(Cluster.init(dir, Topology.load("tiny")), draft);
-            Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+            Folders.delete(cluster.dir());
         } catch (IOException e) {
-            throw new ClusterException(
-                    "the training run failed, having logged:\n" + Files.readString(dir.resolve("logs/gateway-0.log")),
-                    e);
-        } finally {
-            try (Stream<Path> files = Files.walk(dir)) {
-                files.sorted(Comparator.reverseOrder())
-                        .forEach(file -> file.toFile().delete());
-            }
-        }
-    }
-
-    private static void run(Cluster cluster, Path cache) throws IOException, InterruptedException {
-        Folder folder = new Folder(cluster.dir());
-        Topology topology = cluster.topology();
-        List<Slot> slots = cluster.slots();
-        NodeConfigs.write(folder, topology, new Layout(topology, folder.basePort()), slots);
-        Launch launch =
-                new Launch(AllInOne.class.getName(), List.of("-XX:AOTCacheOutput=" + cache), Map.of(), List.of());
-        ProcessBuilder command = new JvmCommand(folder, topology).of(slots.getFirst(), launch);
-        slots.stream()
-                .skip(1)
-                .forEach(slot ->
-                        command.command().add(NodeConfigs.file(folder, slot).toString()));
-        Process jvm = new Processes(folder).launch(slots, command);
-        Runtime.getRuntime().addShutdownHook(new Thread(jvm::destroyForcibly));
-
-        cluster.awaitReady(LIMIT);
-        for (HttpClient.Version version : HttpClient.Version.values()) {
-            try (ApiClient api = new ApiClient(cluster, version)) {
-                for (int round = 0; round < ROUNDS; round++) {
-                    exercise(api, cluster.slots(Tier.GATEWAY).getFirst(), version + "-" + round);
-                }
-            }
-        }
-        slots.getFirst()
-                .adminUrl()
-                .resolve("/metrics")
-                .toURL()
-                .openConnection(Proxy.NO_PROXY)
-                .getInputStream()
-                .close();
-
-        // The JVM writes the cache as it exits.
-        jvm.destroy();
-        if (!jvm.waitFor(LIMIT) || !Files.exists(cache)) {
-            throw new IOException("the JVM made no cache");
-        }
-    }
-
-    private static void exercise(ApiClient api, Slot gateway, String round) throws IOException {
-        record Step(String subject, String request, String body) {}
-        String shopper = "shopper:" + round;
-        List<Step> steps = List.of(
-                new Step("merchant:m", "PUT /v1/products/a", "{\"price\": 5}"),
-                new Step(shopper, "POST /v1/quotes", "{" + BASKET + "}"),
-                new Step(shopper, "POST /v1/cart/items", "{\"merchant\": \"m\", \"sku\": \"a\", \"quantity\": 1}"),
-                new Step(shopper, "GET /v1/cart", ""),
-                new Step(shopper, "POST /v1/checkouts", "{" + BASKET + ", \"expected_total\": 10}"),
-                new Step(shopper, "POST /v1/checkouts", "{" + BASKET + ", \"expected_total\": 11}"),
-                new Step(shopper, "POST /v1/checkouts", "{}"),
-                new Step(shopper, "GET /v1/account", ""),
-                new Step("merchant:m", "GET /v1/orders", ""),
-                new Step("merchant:m", "GET /v1/events", ""));
-        for (Step step : steps) {
-            api.send(
-                    gateway,
-                    step.subject(),
-                    step.request(),
-                    step.body(),
-                    "Idempotency-Key",
-                    round + "-" + steps.indexOf(step));
+            throw new ClusterException("cannot delete " + cluster.dir(), e);
         }
     }
 }

@@ -48,7 +48,7 @@ class ReleaseTest {
             assertThat(Files.readString(Path.of("/proc/" + store + "/maps")))
                     .as("the files that all nodes share")
                     .contains(
-                            home + "/.cache/tallowpay/node-",
+                            home + "/.cache/tallowpay/aot-",
                             install + "/lib/native/librocksdbjni",
                             install + "/lib/native/libnetty");
         } finally {

@@ -40,12 +40,6 @@ final class Trail {
     private final Lane lane;
     private long lastEarlyCloseAt = System.nanoTime();
 
-    /**
-     * A few applied keys are closed in the warm-up, which changes nothing. Otherwise the first probe is the first
-     * close that any node has seen, and makes every JVM on its path throw away compiled code in mid-run.
-     */
-    private int rehearsalsLeft = 25;
-
     Trail(Lane lane) {
         this.lane = lane;
     }
@@ -74,13 +68,11 @@ final class Trail {
         } else if (kind == Kind.PRICE_CHANGE || write.id() % LOOKED_UP_ONE_IN == 0) {
             toLookUp.add(write);
         }
-        boolean rehearsal = rehearsalsLeft > 0 && kind == Kind.CHECKOUT && call.result == Said.APPLIED;
-        if ((call.doubted || rehearsal)
+        if (call.doubted
                 && earlyCloses < MAX_EARLY_CLOSES
                 && System.nanoTime() - lastEarlyCloseAt > EARLY_CLOSE_GAP_NANOS) {
             lastEarlyCloseAt = System.nanoTime();
             earlyCloses++;
-            rehearsalsLeft -= rehearsal ? 1 : 0;
             Batch.run(lane, Stream.of(askAbout(write, true))).whenComplete((_, _) -> earlyCloses--);
         }
     }

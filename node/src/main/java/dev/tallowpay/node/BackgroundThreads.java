@@ -1,0 +1,105 @@
+package dev.tallowpay.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Confines the threads whose work can wait, the optimising compiler and RocksDB's compactions, to the last quarter of
+ * the CPUs that this process may use. Every node of a machine chooses the same ones, so together they take no more.
+ *
+ * <p>Each such thread can keep a core busy for seconds, and a tier's nodes all need them at the same moment. A low
+ * priority is not enough: once every core is busy, with whatever, Linux stops looking for the best one to wake a loop on.
+ */
+final class BackgroundThreads {
+    /** How the kernel's names for them begin. */
+    private static final List<String> NAMES = List.of("C2 Compiler", "rocksdb:");
+
+    /** Room for 8,192 CPUs, the most that Linux can be built for. */
+    private static final int MASK_WORDS = 128;
+
+    private BackgroundThreads() {}
+
+    /** Call once the threads exist. It needs no privilege, and a node that is denied it runs on as it is. */
+    static void confine() {
+        try {
+            List<Integer> threads = find();
+            if (!threads.isEmpty()) {
+                confine(threads);
+            }
+        } catch (IOException e) {
+            System.getLogger(BackgroundThreads.class.getName())
+                    .log(Level.WARNING, "background threads will compete with requests for every CPU", e);
+        }
+    }
+
+    static BitSet lastQuarter(BitSet cpus) {
+        BitSet last = (BitSet) cpus.clone();
+        int others = cpus.cardinality() - Math.ceilDiv(cpus.cardinality(), 4);
+        cpus.stream().limit(others).forEach(last::clear);
+        return last;
+    }
+
+    private static List<Integer> find() throws IOException {
+        List<Integer> found = new ArrayList<>();
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (NAMES.stream().anyMatch(nameOf(thread)::startsWith)) {
+                    found.add(Integer.parseInt(thread.getFileName().toString()));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+
+    private static void confine(List<Integer> threads) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment allowed = arena.allocate(JAVA_LONG, MASK_WORDS);
+            call("sched_getaffinity", 0, allowed);
+            BitSet chosen = lastQuarter(BitSet.valueOf(allowed.toArray(JAVA_LONG)));
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, chosen.toLongArray());
+            for (int thread : threads) {
+                call("sched_setaffinity", thread, mask);
+            }
+        }
+    }
+
+    /** Both functions take a thread, the size of a mask of CPUs, and the mask. */
+    private static void call(String function, int thread, MemorySegment mask) throws IOException {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle handle = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(function),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+        int result;
+        try {
+            result = (int) handle.invokeExact(thread, mask.byteSize(), mask);
+        } catch (Throwable e) {
+            throw new IllegalStateException("the handle was made for these arguments", e);
+        }
+        if (result != 0) {
+            throw new IOException(function + " failed for thread " + thread);
+        }
+    }
+}

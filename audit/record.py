@@ -60,6 +60,10 @@ class Attempt:
         parsed: Json = json.loads(self.body)
         return parsed
 
+    def __str__(self) -> str:
+        answer = f"{self.status or 'silence'} {self.headers.get('outcome', '')} {self.body[:220]}"
+        return f"{self.sent:.3f}..{self.ended:.3f} {self.id} {self.gateway}: {answer}"
+
 
 @dataclass
 class Call:
@@ -92,11 +96,8 @@ class Call:
 
     def __str__(self) -> str:
         head = f"{self.planned:.3f} {self.caller} {self.method} {self.path} {self.key}"
-        lines = [f"{head} {json.dumps(self.body) if self.body else ''}"]
-        for a in self.attempts:
-            answer = f"{a.status or 'silence'} {a.headers.get('outcome', '')} {a.body[:220]}"
-            lines.append(f"  {a.sent:.3f}..{a.ended:.3f} {a.id} {a.gateway}: {answer}")
-        return "\n".join(lines)
+        first = f"{head} {json.dumps(self.body) if self.body else ''}"
+        return "\n  ".join([first, *map(str, self.attempts)])
 
 
 @dataclass

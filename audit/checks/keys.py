@@ -110,6 +110,7 @@ def closing(history: History) -> Finding:
         ended = call.answer.ended if call.answer else call.planned + INSISTENCE_S
         overlaps = (min(ended, r.end) - max(call.planned, r.start) for r in history.rounds)
         took_s = ended - call.planned - sum(overlap for overlap in overlaps if overlap > 0)
+        took_s = max([took_s, *(_put_off_s(history, attempt) for attempt in call.attempts)])
         slowest_s = max(slowest_s, took_s)
         in_time = call.answer and took_s <= CLOSE_LIMIT_S
         hints = [attempt.headers.get("retry-after-ms") for attempt in call.attempts[:-1]]
@@ -117,3 +118,10 @@ def closing(history: History) -> Finding:
         finding.require(in_time and _state(call) != "open", what, call)
     finding.note = f"slowest {slowest_s:.1f} s"
     return finding
+
+
+def _put_off_s(history: History, attempt: Attempt) -> float:
+    """How far past the end of its own round a hint points. A later round is no excuse for it."""
+    ends = (r.end for r in history.rounds if r.start <= attempt.ended <= r.end)
+    due = attempt.ended + int(attempt.headers.get("retry-after-ms", 0)) / 1000
+    return due - next(ends, attempt.ended)

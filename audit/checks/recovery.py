@@ -30,7 +30,8 @@ def recovery(history: History) -> list[Finding]:
             p99_s = percentile(latencies, 0.99)
             starved = history.starved(played.start, _recovered(played))
             what = f"{played.name}: {p99_s * 1000:.0f} ms over {len(latencies)} refusals"
-            quick.require(p99_s <= REFUSAL_P99_LIMIT_S, what, starved=starved)
+            slowest = max(refusals(history, played), key=lambda a: _latency_s(history, a))
+            quick.require(p99_s <= REFUSAL_P99_LIMIT_S, what, slowest, starved=starved)
     return [back, quick]
 
 
@@ -58,8 +59,16 @@ def _shares(history: History, played: PlayedRound) -> str:
 
 
 def refusal_latencies(history: History, played: PlayedRound) -> list[float]:
+    return [_latency_s(history, attempt) for attempt in refusals(history, played)]
+
+
+def _latency_s(history: History, attempt: Attempt) -> float:
+    return attempt.ended - attempt.sent - _out_of_reach_s(history, attempt)
+
+
+def refusals(history: History, played: PlayedRound) -> list[Attempt]:
     return [
-        attempt.ended - attempt.sent - _out_of_reach_s(history, attempt)
+        attempt
         for call in history.between(played.start - 15, _recovered(played))
         for attempt in call.attempts
         if played.start <= attempt.sent <= _recovered(played) and _is_refusal(attempt)

@@ -73,11 +73,9 @@ class Connection(asyncio.Protocol):
 
     def cancel(self, stream_id: int) -> None:
         if stream := self._streams.get(stream_id):
-            waited_s = self._clock.now() - stream.attempt.sent
             # TCP may be backing off on a connection that was silent for a whole deadline.
-            self.retired |= waited_s > stream.attempt.deadline_s > 0 and (
-                self._heard < stream.attempt.sent
-            )
+            silent_s = self._clock.now() - max(self._heard, stream.attempt.sent)
+            self.retired |= silent_s > stream.attempt.deadline_s
             self.h2.reset_stream(stream_id, ErrorCodes.CANCEL)
             self._finish(stream_id)
             self.flush()
@@ -134,6 +132,8 @@ class Connection(asyncio.Protocol):
             attempt.status, attempt.body = int(stream.head.pop(":status")), stream.body.decode()
             attempt.headers = {k: v for k, v in stream.head.items() if k not in UNRECORDED_HEADERS}
             self._finish(event.stream_id)
+            # The time that it takes to parse a burst of answers is not the gateway's.
+            attempt.ended = self._heard
         elif isinstance(event, events.StreamReset):
             stream.attempt.body = f"RST_STREAM {event.error_code!r}"
             self._finish(event.stream_id, event.error_code == ErrorCodes.REFUSED_STREAM)

@@ -37,4 +37,5 @@ The gateway still drops stale work: nothing stops its callers from sending throu
 
 In the next pass of the matrix, at 21,000-34,000/s, a delayed store gave no slow refusals, and no delayed inner tier passed 1.2x. The light load at which the bursts had shown was not run
 again. The hope that slow refusals would go with the stale drops was wrong for the other two tiers: their p99 stayed at 550-1,966 ms over two passes. In the one history that we counted, the slow ones
-now said `overloaded`, `stalled` or `retry_budget`: a node behind the delayed link still refuses for reasons of its own, and its refusal has to cross that link. Only shedding everything at the edge would cure that.
+now said `overloaded`, `stalled` or `retry_budget`: a node behind the delayed link still refuses for reasons of its own, and its refusal has to cross that link. We thought that only shedding everything at the edge would cure that;
+[refusing early or not at all](late-refusals.md) did.

@@ -41,6 +41,10 @@ final class Siding {
     private long peakAt;
     private double credit;
     private double missing;
+
+    /** First attempts as they came before calls had to wait. Since then, the waiting ones keep them away. */
+    private double usualPerTick;
+
     private boolean ticking;
 
     Siding(Loop loop) {
@@ -71,6 +75,7 @@ final class Siding {
             ticking = true;
             credit = 0;
             missing = 0;
+            usualPerTick = MARGIN * firstAttempts.perSecond(loop.nanos()) * TICK.toNanos() / 1e9;
             loop.after(TICK, this::tick);
         }
         return true;
@@ -108,8 +113,7 @@ final class Siding {
     private void tick() {
         long now = loop.nanos();
         dismissExpired(now);
-        double usual = MARGIN * firstAttempts.perSecond(now) * TICK.toNanos() / 1e9;
-        missing = Math.max(missing + usual, -SURPLUS_TICKS * usual);
+        missing = Math.max(missing + usualPerTick, -SURPLUS_TICKS * usualPerTick);
         credit += Math.max(1, missing);
         missing = Math.min(0, missing);
         release();

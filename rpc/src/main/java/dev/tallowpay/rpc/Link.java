@@ -25,6 +25,7 @@ final class Link {
 
     private final Peer peer;
     private final Function<Link, Outgoing> dialer;
+    private final long madeAt;
     private @Nullable Outgoing current;
     private @Nullable Outgoing dialling;
     private long dialledAt;
@@ -35,6 +36,7 @@ final class Link {
     Link(Peer peer, Function<Link, Outgoing> dialer, long now) {
         this.peer = peer;
         this.dialer = dialer;
+        this.madeAt = now;
         this.lastWorkedAt = now;
         this.dialledAt = now - SLOW_REDIAL_NANOS;
     }
@@ -52,6 +54,10 @@ final class Link {
     /** Whether nothing is known about the peer yet, for better or worse. */
     boolean untried() {
         return firstDial;
+    }
+
+    long madeAt() {
+        return madeAt;
     }
 
     long establishedAt() {

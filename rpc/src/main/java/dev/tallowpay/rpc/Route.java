@@ -34,7 +34,6 @@ final class Route implements Service {
     private final WorkObserver.Work work;
     private final @Nullable Candidate[] candidates;
     private final Candidate[] usable = new Candidate[CHOICES];
-    private final long createdAt;
     private boolean hasSent;
     private int held;
 
@@ -51,7 +50,6 @@ final class Route implements Service {
             case GATEWAY -> throw new IllegalArgumentException("gateways take no calls");
         };
         this.candidates = new Candidate[lane.ring().size()];
-        this.createdAt = loop.nanos();
         findUsable(lane.preferred(0));
     }
 
@@ -150,8 +148,19 @@ final class Route implements Service {
                 && !(heedsSilence && connection.heartbeat().silent());
     }
 
+    /** Whether a link is still being made for the first time. One that has failed, or is overdue, is not waited for. */
+    private boolean connecting(long now) {
+        long patienceNanos = links.cold() ? COLD_HOLD_NANOS : HOLD_NANOS;
+        for (Candidate candidate : candidates) {
+            if (candidate != null && candidate.link.untried() && now - candidate.link.madeAt() <= patienceNanos) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {
-        if (hasSent || held >= MAX_HELD || now - createdAt > (links.cold() ? COLD_HOLD_NANOS : HOLD_NANOS)) {
+        if (hasSent || held >= MAX_HELD || !connecting(now)) {
             done.accept(new Reply.Refused(Cause.UNAVAILABLE));
             return;
         }

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +76,23 @@ class RpcNodeTest {
 
         assertThat(reply).isEqualTo(new Reply.Unknown(Cause.EXPIRED));
         assertThat(started).hasValue(0);
+    }
+
+    @Test
+    void aNewRouteHoldsNoCallForLinksThatHaveFailed() {
+        assertThat(call(gateway)).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+        var quote = CallContext.of(Flow.QUOTE, Deadline.after(Duration.ofSeconds(10), gateway.loop()), new Trace(1, 2));
+
+        List<Reply> atOnce = CompletableFuture.supplyAsync(
+                        () -> {
+                            List<Reply> replies = new ArrayList<>();
+                            gateway.dependency(Tier.PRICING).call(new Call(quote, 0, new byte[0]), replies::add);
+                            return List.copyOf(replies);
+                        },
+                        gateway.loop())
+                .join();
+
+        assertThat(atOnce).containsExactly(new Reply.Refused(Cause.UNAVAILABLE));
     }
 
     @Test

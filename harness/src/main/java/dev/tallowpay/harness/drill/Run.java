@@ -58,6 +58,7 @@ final class Run {
                     placing.sendsLoad() ? stage.generator(workload, placing.loadParts(), progress) : null) {
                 others.meet("started");
                 if (generator != null) {
+                    generator.reserveMemory();
                     generator.preload();
                 }
                 others.meet("preloaded");

@@ -65,7 +65,7 @@ final class Chore extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public void answered(Answer answer) {
+    public void answered(Answer answer, long readAt) {
         cancel();
         Body body = new Body(answer.body(), ask, lane.asks);
         if (answer.saysComeBack()) {

@@ -9,6 +9,7 @@ import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Dialer;
 import dev.tallowpay.harness.load.http.Gateway;
+import dev.tallowpay.harness.load.http.Inbox;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
 import dev.tallowpay.rpc.Trace;
@@ -65,6 +66,7 @@ final class Lane {
     /** Completes, exceptionally, if a bug stops the lane. */
     final CompletableFuture<Void> broken = new CompletableFuture<>();
 
+    private final Inbox inbox = new Inbox();
     private final List<Gateway> gateways;
     private final List<Source> sources = new ArrayList<>();
     private final Map<Population, Crowd> crowds = new HashMap<>();
@@ -93,7 +95,7 @@ final class Lane {
                 : null;
         gateways = IntStream.range(0, world.gateways().size())
                 .mapToObj(gateway ->
-                        new Gateway(loop, dialer(gateway), world.gateways().get(gateway), maxConnections))
+                        new Gateway(loop, inbox, dialer(gateway), world.gateways().get(gateway), maxConnections))
                 .toList();
         int firstShopper = 0;
         for (Population population : world.workload().populations()) {
@@ -128,6 +130,7 @@ final class Lane {
             delayed(Delay.Cause.STALL, 0, tickedAt, now);
         }
         tickedAt = now;
+        inbox.work(now);
         timers.advance(now);
         for (Source source : sources) {
             source.advance(now);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** A trial takes this much longer than its duration: it climbs to its rate and holds it before it measures. */
     public static final Duration TRIAL_LEAD_IN = Duration.ofSeconds(2);
 
+    private static final ToDoubleFunction<Rate> AT_START = rate -> rate.perSecondAt(0);
     private static final int CORES_PER_LANE = 4;
     private static final int MAX_LANES = 8;
     private static final double TRIAL_LAG_LIMIT_MS = 20;
@@ -67,6 +69,12 @@ public final class LoadGenerator implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         int lanes = settings.parts() > 1 ? MAX_LANES / 2 : Math.clamp(cores / CORES_PER_LANE, 1, MAX_LANES);
         return new LoadGenerator(World.of(target, workload, settings, lanes));
+    }
+
+    /** Takes now the memory that the workload's highest rate will need. */
+    public void reserveMemory() {
+        double peak = world.workload().streams().stream().mapToDouble(stream -> weight(stream, Rate::peakPerSecond)).sum();
+        HeapWarmer.warmFor(peak / world.settings().parts());
     }
 
     /** Sets the prices, empties the accounts that start nearly empty, and makes the past checkouts. */
@@ -99,10 +107,10 @@ public final class LoadGenerator implements AutoCloseable {
         long end = start + duration.toNanos();
         Session session = new Session(lanes, false, start, end);
         List<Stream> streams = world.workload().streams();
-        double weights = streams.stream().mapToDouble(LoadGenerator::weight).sum();
+        double weights = streams.stream().mapToDouble(stream -> weight(stream, AT_START)).sum();
         trials++;
         for (int i = 0; i < streams.size(); i++) {
-            Rate rate = Rate.steady(perSecond * weight(streams.get(i)) / weights);
+            Rate rate = Rate.steady(perSecond * weight(streams.get(i), AT_START) / weights);
             session.play(i, new Arrivals.Poisson(rate), new Span(from, end, start, climb(from, start)), 1 + trials);
         }
         double requests =
@@ -130,13 +138,13 @@ public final class LoadGenerator implements AutoCloseable {
                 lag(session).percentile99Ms() > TRIAL_LAG_LIMIT_MS);
     }
 
-    private static double weight(Stream stream) {
+    private static double weight(Stream stream, ToDoubleFunction<Rate> reading) {
         return Math.max(
                 Double.MIN_NORMAL,
                 switch (stream.arrivals()) {
-                    case Arrivals.Poisson poisson -> poisson.rate().perSecondAt(0);
-                    case Arrivals.Bursty bursty -> bursty.rate().perSecondAt(0);
-                    case Arrivals.Aligned aligned -> aligned.rate().perSecondAt(0);
+                    case Arrivals.Poisson poisson -> reading.applyAsDouble(poisson.rate());
+                    case Arrivals.Bursty bursty -> reading.applyAsDouble(bursty.rate());
+                    case Arrivals.Aligned aligned -> reading.applyAsDouble(aligned.rate());
                     case Arrivals.ClosedLoop loop -> loop.callers();
                 });
     }

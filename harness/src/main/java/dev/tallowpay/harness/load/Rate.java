@@ -29,6 +29,10 @@ public record Rate(List<Point> points) {
         return new Rate(List.of(new Point(Duration.ZERO, perSecond)));
     }
 
+    double peakPerSecond() {
+        return points.stream().mapToDouble(Point::perSecond).max().orElseThrow();
+    }
+
     double perSecondAt(long nanos) {
         Point before = points.getFirst();
         if (nanos < before.at().toNanos()) {

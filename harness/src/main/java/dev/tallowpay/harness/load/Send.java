@@ -129,8 +129,8 @@ final class Send extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public void answered(Answer received) {
-        long now = ended();
+    public void answered(Answer received, long now) {
+        ended(now);
         answer = received;
         int speed = link().readBytesPerSecond();
         long onLink = link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
@@ -144,7 +144,8 @@ final class Send extends Timers.Timer implements Exchange {
 
     @Override
     public void lost() {
-        long now = ended();
+        long now = System.nanoTime();
+        ended(now);
         call.silent(this, record.build(), now);
     }
 
@@ -154,12 +155,10 @@ final class Send extends Timers.Timer implements Exchange {
         call.unreachable(this, System.nanoTime());
     }
 
-    private long ended() {
+    private void ended(long now) {
         cancel();
-        long now = System.nanoTime();
         long flushedAt = Objects.requireNonNull(flush).at;
         record.setTookUs((now - leftAt) / 1_000).setHeldUs(flushedAt == 0 ? 0 : (flushedAt - leftAt) / 1_000);
-        return now;
     }
 
     private void arrive(long now) {

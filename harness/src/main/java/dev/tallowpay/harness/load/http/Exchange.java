@@ -12,7 +12,8 @@ public interface Exchange {
      */
     Outgoing depart(Runnable abandon);
 
-    void answered(Answer answer);
+    /** {@code readAt} is when the answer came off the socket. */
+    void answered(Answer answer, long readAt);
 
     /** The request left, and then its stream or connection was reset. */
     void lost();

@@ -29,6 +29,7 @@ public final class Gateway {
     private static final long REFUSAL_HOLDS_NANOS = 20_000_000;
 
     private final EventLoop loop;
+    private final Inbox inbox;
     private final Dialer dialer;
     private final Address address;
     private final int maxConnections;
@@ -43,9 +44,10 @@ public final class Gateway {
     private long refusedAt = now - REFUSAL_HOLDS_NANOS;
 
     /** {@code maxConnections} bounds the HTTP/2 connections, which would multiply while the gateway is slow. */
-    public Gateway(EventLoop loop, Dialer dialer, Address address, int maxConnections) {
+    public Gateway(EventLoop loop, Inbox inbox, Dialer dialer, Address address, int maxConnections) {
         this.maxConnections = maxConnections;
         this.loop = loop;
+        this.inbox = inbox;
         this.dialer = dialer;
         this.address = address;
         this.http1 = new Http1Pool(loop, dialer, address);
@@ -147,7 +149,7 @@ public final class Gateway {
         dialing = true;
         dialedAt = now;
         boolean replacing = current != null && current.open();
-        Http2Connection connection = new Http2Connection(address.url());
+        Http2Connection connection = new Http2Connection(address.url(), inbox);
         ChannelFuture dial =
                 dialer.dial(loop, address, true, replacing ? REPLACEMENT_DIAL_MILLIS : FIRST_DIAL_MILLIS, connection);
         // Netty tells a dial's listeners before it tells the connection's handlers.

@@ -113,7 +113,7 @@ final class Http1Pool {
             } else {
                 idle.add(context.channel());
             }
-            answered.answered(answer);
+            answered.answered(answer, System.nanoTime());
         }
 
         @Override

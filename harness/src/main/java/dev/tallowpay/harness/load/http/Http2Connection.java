@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -22,7 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of one HTTP/2 connection, without Netty's objects for each stream. */
-final class Http2Connection extends ByteToMessageDecoder {
+final class Http2Connection extends ChannelInboundHandlerAdapter {
     private static final System.Logger LOG = System.getLogger(Http2Connection.class.getName());
 
     private static final long QUIET_NANOS = 250_000_000;
@@ -40,12 +41,15 @@ final class Http2Connection extends ByteToMessageDecoder {
     private static final int LAST_STREAM = Integer.MAX_VALUE - 2;
     private static final byte[] NO_BODY = {};
 
+    private final Inbox inbox;
     private final Http2Frames frames;
     private final HeaderDecoder decoder = new HeaderDecoder();
     private final Listener listener = new Listener();
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
     private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
     private final ByteBuf out = Unpooled.buffer(1024);
+    private ByteBuf in = Unpooled.EMPTY_BUFFER;
+    private long readAt;
     private @Nullable Channel channel;
     private boolean leaving;
     private int nextStream = 1;
@@ -56,7 +60,8 @@ final class Http2Connection extends ByteToMessageDecoder {
     private long unheardSince;
     private long lastSentAt;
 
-    Http2Connection(URI url) {
+    Http2Connection(URI url, Inbox inbox) {
+        this.inbox = inbox;
         frames = new Http2Frames(url);
         Http2Frames.preface(out);
     }
@@ -137,18 +142,33 @@ final class Http2Connection extends ByteToMessageDecoder {
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws Http2Exception {
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
         unheardBytes = 0;
-        FrameReader.read(in, listener);
+        long now = System.nanoTime();
+        inbox.add(now, () -> decode(context, (ByteBuf) bytes, now));
+    }
+
+    private void decode(ChannelHandlerContext context, ByteBuf bytes, long bytesReadAt) {
+        readAt = bytesReadAt;
+        in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), in, bytes);
+        try {
+            FrameReader.read(in, listener);
+            in.discardSomeReadBytes();
+        } catch (Http2Exception e) {
+            in.skipBytes(in.readableBytes());
+            exceptionCaught(context, e);
+        }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) throws Exception {
+    public void channelInactive(ChannelHandlerContext context) {
         channel = null;
-        super.channelInactive(context);
-        List<Stream> cut = List.copyOf(streams.values());
-        streams.clear();
-        cut.forEach(stream -> stream.exchange.lost());
+        inbox.add(System.nanoTime(), () -> {
+            in.release();
+            List<Stream> cut = List.copyOf(streams.values());
+            streams.clear();
+            cut.forEach(stream -> stream.exchange.lost());
+        });
     }
 
     @Override
@@ -184,7 +204,7 @@ final class Http2Connection extends ByteToMessageDecoder {
             if (fields == null) {
                 exchange.lost();
             } else {
-                exchange.answered(fields.with(body));
+                exchange.answered(fields.with(body), readAt);
             }
         }
     }

@@ -28,7 +28,7 @@ _CODES = {
     422: {"key_reused"},
     429: {"unfair", "retry_budget"},
     503: {"overloaded", "stalled", "unavailable", "order_not_settled"},
-    504: {"expired"},
+    504: {"expired", "expired_unread"},
 }
 _TOPICS = {
     "bad_input": "bad input and limits",

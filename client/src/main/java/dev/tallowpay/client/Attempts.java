@@ -50,7 +50,7 @@ final class Attempts<T> {
                 .whenCompleteAsync(
                         (response, failure) -> step(() -> {
                             if (failure == null) {
-                                onAnswer(response);
+                                onAnswer(response, survey);
                             } else {
                                 sent.cancel(true);
                                 onFailure(unwrap(failure), survey);
@@ -95,7 +95,7 @@ final class Attempts<T> {
         return http.build();
     }
 
-    private void onAnswer(HttpResponse<String> response) {
+    private void onAnswer(HttpResponse<String> response, CompletableFuture<Survey> survey) {
         HttpHeaders headers = response.headers();
         Outcome outcome = Outcome.of(
                 request.key() != null,
@@ -107,16 +107,18 @@ final class Attempts<T> {
             result.complete(value.map(Result::applied).orElseGet(() -> Result.failed(Outcome.UNKNOWN, unreadable)));
             return;
         }
-        boolean again = intention.answered(
-                outcome,
-                headers.firstValueAsLong("Retry-After-Ms").orElse(0),
-                headers.firstValue("Retry-Ticket").orElse(null),
-                System.nanoTime());
-        next(
-                again,
-                Json.read(response.body(), Problem.class)
-                        .filter(problem -> problem.code() != null)
-                        .orElse(unreadable));
+        Problem problem = Json.read(response.body(), Problem.class)
+                .filter(read -> read.code() != null)
+                .orElse(unreadable);
+        long hintMillis = headers.firstValueAsLong("Retry-After-Ms").orElse(0);
+        long now = System.nanoTime();
+        if (outcome == Outcome.REFUSED && problem.code().equals(Intention.EXPIRED_UNREAD)) {
+            // A survey begun only now would find every gateway awake.
+            int woken = intention.gateway();
+            moveOn(woken, intention.expiredUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()), problem);
+        } else {
+            next(intention.answered(outcome, hintMillis, headers.firstValue("Retry-Ticket").orElse(null), now), problem);
+        }
     }
 
     private static Throwable unwrap(Throwable failure) {

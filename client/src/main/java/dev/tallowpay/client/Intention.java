@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * if not, {@link #outcome} is the result. Not thread-safe.
  */
 public final class Intention {
+    /** The {@code code} of a problem that is reported with {@link #expiredUnread}. */
+    public static final String EXPIRED_UNREAD = "expired_unread";
+
     private static final int MAX_CONNECT_TRIES = 8;
 
     private final boolean write;
@@ -105,8 +108,23 @@ public final class Intention {
      */
     public boolean silent(Survey survey, long now, RandomGenerator random) {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
+        return comeBackUnbooked(survey, 0, now, random);
+    }
+
+    /**
+     * The attempt was refused with the code {@link #EXPIRED_UNREAD}. Its gateway had been silent and booked nobody, so
+     * the caller returns as those do who timed out, but is in no doubt about this attempt.
+     *
+     * @return whether another attempt is due
+     */
+    public boolean expiredUnread(Survey survey, long retryAfterMillis, long now, RandomGenerator random) {
+        return comeBackUnbooked(survey, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis), now, random);
+    }
+
+    private boolean comeBackUnbooked(Survey survey, long notBeforeNanos, long now, RandomGenerator random) {
         gateway = survey.refuge() >= 0 ? survey.refuge() : anotherGateway(random);
-        return again(RetryPlan.afterSilence(survey.spanShare(), giveUpAt - now, random), null, now);
+        long from = now + notBeforeNanos;
+        return again(RetryPlan.afterSilence(survey.spanShare(), giveUpAt - from, random), null, from);
     }
 
     /**

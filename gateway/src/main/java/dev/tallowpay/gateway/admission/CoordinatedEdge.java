@@ -3,7 +3,9 @@ package dev.tallowpay.gateway.admission;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Reception;
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPath;
+import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Call;
@@ -29,6 +31,7 @@ public final class CoordinatedEdge implements Edge {
         void go(Visit visit, boolean probe, RetryPath path, Consumer<Reply> end);
     }
 
+    private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
     private static final int LINES_PER_WEIGHT = 16;
 
     private final Loop loop;
@@ -53,6 +56,16 @@ public final class CoordinatedEdge implements Edge {
                 loop, new UnansweredIntentions(loop, neighbours), RowHold.start(loop, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
         shutGates = new ShutGates(node.roster().shards());
+    }
+
+    /** A caller who may have timed out gets no slot, so there is no need to know who it is. */
+    @Override
+    public boolean dismisses(Flow flow, Deadline deadline) {
+        boolean mayBeGone = deadline.expiredAt(loop.nanos() - GRACE_NANOS);
+        if (mayBeGone) {
+            metrics.dismissed(flow);
+        }
+        return mayBeGone;
     }
 
     @Override

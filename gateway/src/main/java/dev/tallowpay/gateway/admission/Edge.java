@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
 import java.util.function.Consumer;
 
 /** Decides whether an attempt goes on to the pricing tier, and when a caller without an answer may return. */
@@ -9,7 +11,16 @@ public interface Edge {
     void submit(Attempt attempt, Consumer<Verdict> done);
 
     /**
-     * Asked first, so that a refusal which no body could change does not cost the parsing of one.
+     * Asked before anything else of an attempt whose caller marks its retries, and so need not be remembered.
+     *
+     * @return whether the attempt is refused unread: not authenticated, not booked, and not submitted
+     */
+    default boolean dismisses(Flow flow, Deadline deadline) {
+        return false;
+    }
+
+    /**
+     * Asked next, so that a refusal which no body could change does not cost the parsing of one.
      *
      * @return whether the attempt was refused; if so {@code done} has been called, and the attempt is not submitted
      */

@@ -76,6 +76,10 @@ final class EdgeMetrics {
         }
     }
 
+    void dismissed(Flow flow) {
+        refusals(flow, Cause.EXPIRED).inc();
+    }
+
     /** Looking a series up costs more than counting in it. */
     private CounterDataPoint refusals(Flow flow, Cause cause) {
         CounterDataPoint series = refusals[flow.ordinal()][cause.ordinal()];

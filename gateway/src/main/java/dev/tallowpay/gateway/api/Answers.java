@@ -14,6 +14,7 @@ import java.lang.System.Logger.Level;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns verdicts and bad requests into HTTP answers. This is the one place that chooses an {@code Outcome}. */
@@ -29,6 +30,8 @@ final class Answers {
 
     /** How long a credit takes to reach the other party when all is well. */
     private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long UNREAD_HINT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final JsonWriter writer = new JsonWriter();
 
@@ -50,6 +53,11 @@ final class Answers {
             case Reply.Unknown unknown ->
                 hinted(unknown(problemOf(unknown.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
         };
+    }
+
+    /** For an attempt that the edge dismissed. */
+    Outbound unread(boolean write, RandomGenerator random) {
+        return hinted(refused(Problem.EXPIRED_UNREAD, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
     }
 
     private Outbound answered(Reply.Answer answer, String caller, boolean write) {
@@ -141,8 +149,11 @@ final class Answers {
     }
 
     private Outbound fixed(Map<Problem, byte[]> bodies, Problem problem, String detail) {
-        byte[] body = bodies.computeIfAbsent(
-                problem, _ -> problem(problem, detail, _ -> {}).body());
+        byte[] body = bodies.get(problem);
+        if (body == null) {
+            body = problem(problem, detail, _ -> {}).body();
+            bodies.put(problem, body);
+        }
         return new Outbound(problem.status, PROBLEM_JSON, body);
     }
 

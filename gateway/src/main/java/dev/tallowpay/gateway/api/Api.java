@@ -10,6 +10,7 @@ import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.store.api.Placement;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -60,16 +61,28 @@ public final class Api implements RequestHandler {
             } else if (route == Route.OPENAPI) {
                 exchange.end(new Outbound(200, Answers.JSON, openApi));
             } else {
-                AttemptReader.Opened opened = attempts.open(request, target);
-                String caller = opened.subject();
-                Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
-                if (!edge.turnAway(opened.head(), done)) {
-                    edge.submit(attempts.read(opened, exchange.requestId), done);
-                }
+                attempt(request, target, exchange.requestId, exchange);
             }
         } catch (BadRequest bad) {
             // What may have been meant as a write is told that it was refused.
             exchange.end(answers.to(bad, !read && exchange.route != Route.QUOTE));
+        }
+    }
+
+    /** Reads no more of the request than the edge needs to refuse it. */
+    private void attempt(Inbound request, Target target, String requestId, Exchange exchange) throws BadRequest {
+        Route route = target.route();
+        Deadline deadline = new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
+        int number = AttemptHeaders.attemptNumber(request);
+        if (number > 0 && edge.dismisses(route.flow, deadline)) {
+            exchange.end(answers.unread(route.write(), random));
+            return;
+        }
+        AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
+        String caller = opened.subject();
+        Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
+        if (!edge.turnAway(opened.head(), done)) {
+            edge.submit(attempts.read(opened, requestId), done);
         }
     }
 

@@ -42,7 +42,7 @@ final class AttemptReader {
             Head head) {}
 
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
-    Opened open(Inbound inbound, Target target) throws BadRequest {
+    Opened open(Inbound inbound, Target target, Deadline deadline, int number) throws BadRequest {
         Route route = target.route();
         String subject = authenticate(inbound);
         Party party = requireNonNull(Party.of(subject));
@@ -53,7 +53,7 @@ final class AttemptReader {
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
         long caller = hashes.of(subject);
         Head head = new Head(
-                Requests.flow(route.operation),
+                route.flow,
                 placement.shardOf(subject),
                 key != null
                         ? Hashes.extend(caller, key)
@@ -62,8 +62,8 @@ final class AttemptReader {
                 route == Route.CLOSE_KEY,
                 caller,
                 inbound.arrivedAt(),
-                new Deadline(inbound.arrivedAt() + AttemptHeaders.budgetNanos(inbound)),
-                AttemptHeaders.attemptNumber(inbound),
+                deadline,
+                number,
                 AttemptHeaders.patienceNanos(inbound),
                 AttemptHeaders.ticket(inbound));
         return new Opened(inbound, target, subject, key, head);

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.rpc.Flow;
 import java.util.Locale;
 
 /** The operations of the API, and where each is found. */
@@ -27,6 +28,7 @@ enum Route {
     final String method;
     final String template;
     final OperationCase operation;
+    final Flow flow;
     final boolean keyed;
     final String label = name().toLowerCase(Locale.ROOT);
 
@@ -34,6 +36,7 @@ enum Route {
         this.method = method;
         this.template = template;
         this.operation = operation;
+        this.flow = Requests.flow(operation);
         this.keyed = Requests.keyed(operation);
     }
 

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,10 +127,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
             activeIn = all.sweep();
             all.touch(this);
         }
-    }
-
-    void handle(Inbound request, Consumer<Outbound> respond) {
-        all.handler().handle(request, answer -> respond.accept(answer.with(Header.DATE, all.date())));
     }
 
     /** Charges the caller for memory, or with a negative number gives it back. */

@@ -54,8 +54,8 @@ public enum Header {
         return null;
     }
 
-    /** Much quicker than ignoring case, and HTTP/2 has only lower case. */
-    private static boolean isExactly(AsciiString known, CharSequence name) {
+    /** Much quicker than ignoring case, or than {@code equals}, which hashes first. HTTP/2 has only lower case. */
+    static boolean isExactly(AsciiString known, CharSequence name) {
         int start = known.arrayOffset();
         return name instanceof AsciiString ascii
                 && Arrays.equals(

@@ -162,7 +162,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         while (!handling && !waiting.isEmpty() && context().channel().isWritable()) {
             Received next = waiting.remove();
             handling = true;
-            connection.handle(next.request(), answer -> respond(next, answer));
+            connection.all().handler().handle(next.request(), answer -> respond(next, answer));
         }
         advancing = false;
         if (owesContinue && !handling && waiting.isEmpty()) {
@@ -175,6 +175,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private void respond(Received received, Outbound answer) {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(answer.body()));
+        answer.with(Header.DATE, connection.all().date());
         for (Header header : Header.ALL) {
             CharSequence value = answer.header(header);
             if (value != null) {

@@ -37,17 +37,17 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
 
     private void acceptPseudoHeader(AsciiString name, AsciiString value) {
         malformed |= request != null;
-        if (method == null && METHOD.equals(name)) {
+        if (method == null && Header.isExactly(METHOD, name)) {
             method = value;
-        } else if (path == null && PATH.equals(name)) {
+        } else if (path == null && Header.isExactly(PATH, name)) {
             path = value;
         } else {
-            malformed |= !SCHEME.equals(name) && !AUTHORITY.equals(name);
+            malformed |= !Header.isExactly(SCHEME, name) && !Header.isExactly(AUTHORITY, name);
         }
     }
 
     private void acceptFraming(AsciiString name, AsciiString value) {
-        if (HttpHeaderNames.CONTENT_LENGTH.equals(name)) {
+        if (Header.isExactly(HttpHeaderNames.CONTENT_LENGTH, name)) {
             malformed |= declaredBodyBytes != Http2Stream.ANY_LENGTH;
             try {
                 declaredBodyBytes = value.parseLong();
@@ -55,10 +55,10 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
             } catch (NumberFormatException e) {
                 malformed = true;
             }
-        } else if (HttpHeaderNames.EXPECT.equals(name)) {
+        } else if (Header.isExactly(HttpHeaderNames.EXPECT, name)) {
             expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
         } else {
-            malformed |= HttpHeaderNames.TRANSFER_ENCODING.equals(name) || HttpHeaderNames.CONNECTION.equals(name);
+            malformed |= Header.isExactly(HttpHeaderNames.TRANSFER_ENCODING, name) || Header.isExactly(HttpHeaderNames.CONNECTION, name);
         }
     }
 

@@ -72,6 +72,7 @@ final class Http2Output {
 
     void answer(Http2Stream stream, Outbound answer, boolean headOnly) {
         HeaderEncoder fields = fields(answer.status());
+        answer.with(Header.DATE, connection.all().date());
         for (Header header : Header.ALL) {
             CharSequence value = answer.header(header);
             if (value != null) {

@@ -213,7 +213,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private void serve(Http2Stream stream, Inbound request) {
         boolean headOnly = request.methodIs(HttpMethod.HEAD.asciiName());
-        connection.handle(request, answer -> {
+        connection.all().handler().handle(request, answer -> {
             connection.requestEnded();
             if (!stream.closed) {
                 output().answer(stream, answer, headOnly);

@@ -26,7 +26,7 @@ record Line(String method, String path, Map<String, String> headers, String body
             String hex = HexFormat.of().toHexDigits(random.nextLong());
             headers.put("x-request-id", hex);
             headers.put("traceparent", "00-" + hex + hex + "-" + hex + "-01");
-            headers.put("deadline-ms", random.nextInt(32) == 0 ? "1" : "2000");
+            headers.put("deadline-ms", random.nextInt(8) == 0 ? "1" : "2000");
             headers.put("patience-ms", "30000");
             headers.put("attempt", random.nextInt(8) == 0 ? "2" : "1");
         }

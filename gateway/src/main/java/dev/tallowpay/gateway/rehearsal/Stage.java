@@ -9,6 +9,8 @@ import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Peer;
@@ -35,6 +37,8 @@ import java.util.function.Consumer;
  */
 final class Stage implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private static final long AGING_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final RateMemory NO_MEMORY = new RateMemory() {
         @Override
@@ -87,6 +91,14 @@ final class Stage implements AutoCloseable {
             @Override
             public void submit(Attempt attempt, Consumer<Verdict> done) {
                 edge.submit(attempt, done.andThen(Stage.this::count));
+            }
+
+            @Override
+            public boolean dismisses(Flow flow, Deadline deadline) {
+                // No rehearsal can wait for a request to grow this old.
+                boolean dismissed = edge.dismisses(flow, new Deadline(deadline.nanos() - AGING_NANOS));
+                unanswered.addAndGet(dismissed ? 1 : 0);
+                return dismissed;
             }
 
             @Override

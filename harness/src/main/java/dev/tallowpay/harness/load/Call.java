@@ -102,7 +102,7 @@ final class Call extends Timers.Timer {
                 Reason reason = extra == Extra.CONFLICT && ask.alterable() ? Reason.ALTERED : Reason.DUPLICATE;
                 send(reason, lane.random.nextInt(lane.gateways()), now, now);
             }
-            next(retrying.answered(outcome, received, now));
+            next(retrying.answered(outcome, received, body, now));
         }
         release();
     }

@@ -75,7 +75,10 @@ final class OurRetrying implements Retrying {
     }
 
     @Override
-    public boolean answered(Outcome outcome, Answer answer, long now) {
+    public boolean answered(Outcome outcome, Answer answer, Body body, long now) {
+        if (outcome == Outcome.REFUSED && body.problem.equals(Intention.EXPIRED_UNREAD)) {
+            return intention.expiredUnread(survey, answer.retryAfterMs(), now, lane.random);
+        }
         return intention.answered(outcome, answer.retryAfterMs(), answer.ticket(), now);
     }
 

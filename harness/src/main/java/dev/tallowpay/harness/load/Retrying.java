@@ -25,7 +25,7 @@ interface Retrying {
 
     default void overdue(long now) {}
 
-    boolean answered(Outcome outcome, Answer answer, long now);
+    boolean answered(Outcome outcome, Answer answer, Body body, long now);
 
     boolean silent(long now);
 

@@ -99,7 +99,7 @@ final class RuledRetrying implements Retrying {
     }
 
     @Override
-    public boolean answered(Outcome outcome, Answer answer, long now) {
+    public boolean answered(Outcome outcome, Answer answer, Body body, long now) {
         if (!answer.saysComeBack()) {
             rule.afterAnswer(device);
             return false;

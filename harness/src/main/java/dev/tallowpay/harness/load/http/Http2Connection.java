@@ -153,10 +153,15 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), in, bytes);
         try {
             FrameReader.read(in, listener);
-            in.discardSomeReadBytes();
         } catch (Http2Exception e) {
             in.skipBytes(in.readableBytes());
             exceptionCaught(context, e);
+        }
+        if (in.isReadable()) {
+            in.discardSomeReadBytes();
+        } else {
+            in.release();
+            in = Unpooled.EMPTY_BUFFER;
         }
     }
 

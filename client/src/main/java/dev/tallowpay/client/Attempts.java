@@ -115,9 +115,18 @@ final class Attempts<T> {
         if (outcome == Outcome.REFUSED && problem.code().equals(Intention.EXPIRED_UNREAD)) {
             // A survey begun only now would find every gateway awake.
             int woken = intention.gateway();
-            moveOn(woken, intention.expiredUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()), problem);
+            moveOn(
+                    woken,
+                    intention.expiredUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()),
+                    problem);
         } else {
-            next(intention.answered(outcome, hintMillis, headers.firstValue("Retry-Ticket").orElse(null), now), problem);
+            next(
+                    intention.answered(
+                            outcome,
+                            hintMillis,
+                            headers.firstValue("Retry-Ticket").orElse(null),
+                            now),
+                    problem);
         }
     }
 

@@ -78,6 +78,27 @@ class TallowpayClientTest {
     }
 
     @Test
+    void aRefusalFromAGatewayThatHadBeenSilentIsPacedLikeSilenceAndLeavesNoDoubt() throws Exception {
+        String unread = answer(
+                504,
+                "{\"status\":504,\"code\":\"expired_unread\",\"detail\":\"\"}",
+                "Outcome: refused",
+                "Retry-After-Ms: 200");
+        try (ScriptedGateway woken = new ScriptedGateway(unread, unread);
+                ScriptedGateway other = new ScriptedGateway(PAID)) {
+            Result<Receipt> soon = client(Duration.ofMillis(100), woken.url(), other.url())
+                    .checkout(BASKET, 2598)
+                    .send();
+
+            assertThat(soon.orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
+            assertThat(other.requests.get(0).atNanos() - woken.requests.get(0).atNanos())
+                    .isGreaterThanOrEqualTo(300_000_000);
+            assertThat(impatient(woken).checkout(BASKET, 2598).send().outcome()).isEqualTo(Outcome.REFUSED);
+        }
+    }
+
+    @Test
     void theJdkSendsNoWriteAgainBehindOurBack() throws Exception {
         try (ScriptedGateway gateway = new ScriptedGateway()) {
             TallowpayClient client = impatient(gateway);

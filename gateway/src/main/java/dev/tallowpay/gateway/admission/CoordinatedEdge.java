@@ -2,8 +2,8 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
-import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;

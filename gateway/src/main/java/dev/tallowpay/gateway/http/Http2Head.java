@@ -58,7 +58,8 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
         } else if (Header.isExactly(HttpHeaderNames.EXPECT, name)) {
             expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
         } else {
-            malformed |= Header.isExactly(HttpHeaderNames.TRANSFER_ENCODING, name) || Header.isExactly(HttpHeaderNames.CONNECTION, name);
+            malformed |= Header.isExactly(HttpHeaderNames.TRANSFER_ENCODING, name)
+                    || Header.isExactly(HttpHeaderNames.CONNECTION, name);
         }
     }
 

@@ -119,6 +119,10 @@ final class EdgeBench {
                         done);
     }
 
+    Edge edge(int gateway) {
+        return edges.get(gateway);
+    }
+
     void pause(int index) {
         gateways.get(index).paused = true;
     }

@@ -19,7 +19,9 @@ final class HeapWarmer {
 
     /** It helps only if the collector keeps the pages, as the launcher tells it to. */
     static void warmFor(double peakPerSecond) {
-        double bytes = Math.min(peakPerSecond * BYTES_PER_RATE, MOST_OF_HEAP * Runtime.getRuntime().maxMemory());
+        double bytes = Math.min(
+                peakPerSecond * BYTES_PER_RATE,
+                MOST_OF_HEAP * Runtime.getRuntime().maxMemory());
         List<byte[]> ballast = new ArrayList<>();
         while ((double) ballast.size() * PIECE_BYTES < bytes) {
             ballast.add(new byte[PIECE_BYTES]);

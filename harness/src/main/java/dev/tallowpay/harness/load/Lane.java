@@ -94,8 +94,8 @@ final class Lane {
                 ? new LinkMeter((gateway, from, to) -> delayed(Delay.Cause.LINK, gateway, from, to))
                 : null;
         gateways = IntStream.range(0, world.gateways().size())
-                .mapToObj(gateway ->
-                        new Gateway(loop, inbox, dialer(gateway), world.gateways().get(gateway), maxConnections))
+                .mapToObj(gateway -> new Gateway(
+                        loop, inbox, dialer(gateway), world.gateways().get(gateway), maxConnections))
                 .toList();
         int firstShopper = 0;
         for (Population population : world.workload().populations()) {

@@ -73,7 +73,9 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Takes now the memory that the workload's highest rate will need. */
     public void reserveMemory() {
-        double peak = world.workload().streams().stream().mapToDouble(stream -> weight(stream, Rate::peakPerSecond)).sum();
+        double peak = world.workload().streams().stream()
+                .mapToDouble(stream -> weight(stream, Rate::peakPerSecond))
+                .sum();
         HeapWarmer.warmFor(peak / world.settings().parts());
     }
 
@@ -107,7 +109,8 @@ public final class LoadGenerator implements AutoCloseable {
         long end = start + duration.toNanos();
         Session session = new Session(lanes, false, start, end);
         List<Stream> streams = world.workload().streams();
-        double weights = streams.stream().mapToDouble(stream -> weight(stream, AT_START)).sum();
+        double weights =
+                streams.stream().mapToDouble(stream -> weight(stream, AT_START)).sum();
         trials++;
         for (int i = 0; i < streams.size(); i++) {
             Rate rate = Rate.steady(perSecond * weight(streams.get(i), AT_START) / weights);

@@ -46,6 +46,8 @@ public final class HttpServer {
     }
 
     public ChannelFuture listen(InetSocketAddress address) {
+        // Half, since the table grows to the next power of two, and callers may be taking descriptors meanwhile.
+        DescriptorTable.growFor(Math.min(BACKLOG, connections.limits().connections()) / 2);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)

@@ -42,7 +42,6 @@ public final class LoadGenerator implements AutoCloseable {
     /** A trial takes this much longer than its duration: it climbs to its rate and holds it before it measures. */
     public static final Duration TRIAL_LEAD_IN = Duration.ofSeconds(2);
 
-    private static final ToDoubleFunction<Rate> AT_START = rate -> rate.perSecondAt(0);
     private static final int CORES_PER_LANE = 4;
     private static final int MAX_LANES = 8;
     private static final double TRIAL_LAG_LIMIT_MS = 20;
@@ -109,11 +108,12 @@ public final class LoadGenerator implements AutoCloseable {
         long end = start + duration.toNanos();
         Session session = new Session(lanes, false, start, end);
         List<Stream> streams = world.workload().streams();
-        double weights =
-                streams.stream().mapToDouble(stream -> weight(stream, AT_START)).sum();
+        double weights = streams.stream()
+                .mapToDouble(stream -> weight(stream, Rate::firstPerSecond))
+                .sum();
         trials++;
         for (int i = 0; i < streams.size(); i++) {
-            Rate rate = Rate.steady(perSecond * weight(streams.get(i), AT_START) / weights);
+            Rate rate = Rate.steady(perSecond * weight(streams.get(i), Rate::firstPerSecond) / weights);
             session.play(i, new Arrivals.Poisson(rate), new Span(from, end, start, climb(from, start)), 1 + trials);
         }
         double requests =

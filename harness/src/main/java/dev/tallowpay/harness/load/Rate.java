@@ -29,6 +29,10 @@ public record Rate(List<Point> points) {
         return new Rate(List.of(new Point(Duration.ZERO, perSecond)));
     }
 
+    double firstPerSecond() {
+        return perSecondAt(0);
+    }
+
     double peakPerSecond() {
         return points.stream().mapToDouble(Point::perSecond).max().orElseThrow();
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Exchange;
+import dev.tallowpay.harness.load.http.Inbox;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
 import dev.tallowpay.policies.record.TraceStamp;
@@ -65,7 +66,7 @@ final class Chore extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public void answered(Answer answer, long readAt) {
+    public void answered(Answer answer, Inbox.Reading reading) {
         cancel();
         Body body = new Body(answer.body(), ask, lane.asks);
         if (answer.saysComeBack()) {

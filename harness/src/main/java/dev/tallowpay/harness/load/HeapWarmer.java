@@ -1,8 +1,7 @@
 package dev.tallowpay.harness.load;
 
-import java.lang.ref.Reference;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Grows the heap to what a workload will need, before the clock starts. The first touch of a page is slow, above all on
@@ -22,12 +21,9 @@ final class HeapWarmer {
         double bytes = Math.min(
                 peakPerSecond * BYTES_PER_RATE,
                 MOST_OF_HEAP * Runtime.getRuntime().maxMemory());
-        List<byte[]> ballast = new ArrayList<>();
-        while ((double) ballast.size() * PIECE_BYTES < bytes) {
-            ballast.add(new byte[PIECE_BYTES]);
-        }
-        Reference.reachabilityFence(ballast);
-        ballast.clear();
+        ByteBuffer[] ballast = new ByteBuffer[(int) (bytes / PIECE_BYTES)];
+        Arrays.setAll(ballast, _ -> ByteBuffer.allocate(PIECE_BYTES));
+        Arrays.fill(ballast, null);
         System.gc();
     }
 }

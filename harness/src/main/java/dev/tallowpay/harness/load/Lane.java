@@ -66,7 +66,7 @@ final class Lane {
     /** Completes, exceptionally, if a bug stops the lane. */
     final CompletableFuture<Void> broken = new CompletableFuture<>();
 
-    private final Inbox inbox = new Inbox();
+    private final Inbox inbox = new Inbox(this::answerAgeNanos);
     private final List<Gateway> gateways;
     private final List<Source> sources = new ArrayList<>();
     private final Map<Population, Crowd> crowds = new HashMap<>();
@@ -158,7 +158,7 @@ final class Lane {
     }
 
     /** While an answer is being read: how long it was seen to be on the link. */
-    long answerAgeNanos(long now) {
+    private long answerAgeNanos(long now) {
         return link == null ? 0 : link.answerAgeNanos(now);
     }
 

@@ -10,6 +10,7 @@ import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Exchange;
+import dev.tallowpay.harness.load.http.Inbox;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
 import dev.tallowpay.policies.record.TraceStamp;
@@ -129,12 +130,13 @@ final class Send extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public void answered(Answer received, long now) {
+    public void answered(Answer received, Inbox.Reading reading) {
+        long now = reading.at();
         ended(now);
         answer = received;
         int speed = link().readBytesPerSecond();
         long onLink = link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
-        record.setLinkUs(onLink / 1_000).setBackUs(lane.answerAgeNanos(now) / 1_000);
+        record.setLinkUs(onLink / 1_000).setBackUs(reading.onTheLinkNanos() / 1_000);
         if (onLink == 0) {
             arrive(now);
         } else {

@@ -12,8 +12,7 @@ public interface Exchange {
      */
     Outgoing depart(Runnable abandon);
 
-    /** {@code readAt} is when the answer came off the socket. */
-    void answered(Answer answer, long readAt);
+    void answered(Answer answer, Inbox.Reading reading);
 
     /** The request left, and then its stream or connection was reset. */
     void lost();

@@ -50,7 +50,7 @@ public final class Gateway {
         this.inbox = inbox;
         this.dialer = dialer;
         this.address = address;
-        this.http1 = new Http1Pool(loop, dialer, address);
+        this.http1 = new Http1Pool(loop, inbox, dialer, address);
     }
 
     /** Sends over HTTP/2, with the next {@link #flush}. */

@@ -31,12 +31,14 @@ final class Http1Pool {
     private static final int MAX_ANSWER_BYTES = 1 << 20;
 
     private final EventLoop loop;
+    private final Inbox inbox;
     private final Dialer dialer;
     private final Address address;
     private final ArrayDeque<Channel> idle = new ArrayDeque<>();
 
-    Http1Pool(EventLoop loop, Dialer dialer, Address address) {
+    Http1Pool(EventLoop loop, Inbox inbox, Dialer dialer, Address address) {
         this.loop = loop;
+        this.inbox = inbox;
         this.dialer = dialer;
         this.address = address;
     }
@@ -113,7 +115,7 @@ final class Http1Pool {
             } else {
                 idle.add(context.channel());
             }
-            answered.answered(answer, System.nanoTime());
+            answered.answered(answer, inbox.reading());
         }
 
         @Override

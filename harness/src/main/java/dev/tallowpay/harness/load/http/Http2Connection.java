@@ -49,7 +49,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
     private final ByteBuf out = Unpooled.buffer(1024);
     private ByteBuf in = Unpooled.EMPTY_BUFFER;
-    private long readAt;
+    private Inbox.Reading reading = new Inbox.Reading(0, 0);
     private @Nullable Channel channel;
     private boolean leaving;
     private int nextStream = 1;
@@ -144,12 +144,12 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         unheardBytes = 0;
-        long now = System.nanoTime();
-        inbox.add(now, () -> decode(context, (ByteBuf) bytes, now));
+        Inbox.Reading now = inbox.reading();
+        inbox.add(now.at(), () -> decode(context, (ByteBuf) bytes, now));
     }
 
-    private void decode(ChannelHandlerContext context, ByteBuf bytes, long bytesReadAt) {
-        readAt = bytesReadAt;
+    private void decode(ChannelHandlerContext context, ByteBuf bytes, Inbox.Reading of) {
+        reading = of;
         in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), in, bytes);
         try {
             FrameReader.read(in, listener);
@@ -209,7 +209,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
             if (fields == null) {
                 exchange.lost();
             } else {
-                exchange.answered(fields.with(body), readAt);
+                exchange.answered(fields.with(body), reading);
             }
         }
     }

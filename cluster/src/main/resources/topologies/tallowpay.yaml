@@ -6,19 +6,19 @@ gateway:
   nodes: 40
   heap_mib: 256
   turn_pause: 4ms
-  jvm_flags: [-XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0, -XX:PerBytecodeTrapLimit=0]
+  jvm_flags: [-XX:+UseTransparentHugePages]
 pricing:
   nodes: 120
   heap_mib: 256
-  turn_pause: 4ms
+  turn_pause: 3ms
   jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
 ledger:
   nodes: 60
   heap_mib: 128
-  turn_pause: 4ms
+  turn_pause: 3ms
   jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
 store:
   nodes: 30
   heap_mib: 512
-  turn_pause: 2ms
+  turn_pause: 1ms
   jvm_flags: [-XX:+UseTransparentHugePages]

@@ -32,9 +32,14 @@ public record Exchange(Call call, Request request, Service store, Consumer<Reply
 
     /** Gives each call to the handler from now on, and tells callers so. */
     public static void serve(Node node, Consumer<Exchange> handler) {
-        Service store = node.dependency(Tier.STORE);
-        node.serve((call, done) -> handler.accept(new Exchange(call, call.as(Request.parser()), store, done)));
+        node.serve(service(node, handler));
         node.advertise(Standing.SERVING);
+    }
+
+    /** For a node that serves other calls too. */
+    public static Service service(Node node, Consumer<Exchange> handler) {
+        Service store = node.dependency(Tier.STORE);
+        return (call, done) -> handler.accept(new Exchange(call, call.as(Request.parser()), store, done));
     }
 
     public void answer(Response.Builder response) {

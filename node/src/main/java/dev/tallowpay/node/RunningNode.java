@@ -89,7 +89,10 @@ final class RunningNode {
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare(), memory));
             }
-            case PRICING -> PricingRole::start;
+            case PRICING -> {
+                byte[] secret = Files.readAllBytes(config.linkSecret());
+                yield node -> PricingRole.start(node, secret);
+            }
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());
             case STORE -> node -> StoreRole.start(node, assembly.store(config.dataDir()));
         };

@@ -2,6 +2,8 @@ package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.Exchange;
+import dev.tallowpay.domain.LentPrices;
+import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.rpc.Flow;
@@ -23,7 +25,7 @@ import java.util.function.Consumer;
  * that one query can read the products of many merchants and one scan can walk them all.
  */
 final class Catalog {
-    private record Shelf(String owner, PriceCopy copy, PriceFeed feed, ReadThrough readThrough) {}
+    private record Shelf(String owner, PriceCopy copy, PriceFeed feed, ReadThrough readThrough, Borrower borrower) {}
 
     private final Placement placement;
     private final List<Shelf> shelves = new ArrayList<>();
@@ -48,12 +50,13 @@ final class Catalog {
         Background store = new Background(node, Flow.PRICE_FEED);
         for (int shard = 0; shard < placement.shards(); shard++) {
             String owner = shelfOwner(shard);
-            PriceCopy copy = new PriceCopy(node.loop(), settings.tableBytes() / placement.shards());
+            PriceCopy copy = new PriceCopy(node.loop(), settings.tableBytes() / placement.shards(), settings.salt());
             shelves.add(new Shelf(
                     owner,
                     copy,
                     new PriceFeed(node.loop(), store, shard, copy),
-                    new ReadThrough(node.loop(), store, shard, owner, copy, settings.prefetchRows(), reads)));
+                    new ReadThrough(node.loop(), store, shard, owner, copy, settings.prefetchRows(), reads),
+ new Borrower(node, shard, copy)));
         }
         node.loop().every(PriceFeed.PERIOD, this::poll);
     }
@@ -87,6 +90,7 @@ final class Catalog {
             done.accept(copied);
             return;
         }
+        shelf.borrower().askIfDue();
         shelf.readThrough().read(products, lookup -> {
             Lookup.Prices fallback =
                     lookup instanceof Lookup.Failed ? shelf.copy().find(products) : null;
@@ -97,6 +101,20 @@ final class Catalog {
     /** From a read made after this call. */
     void readAfresh(String merchant, List<String> skus, Consumer<Lookup> done) {
         shelf(merchant).readThrough().read(Product.names(merchant, skus), done);
+    }
+
+    /** Only a complete copy is lent. One that is not is completed now, since others wait for it. */
+    LentPrices lend(int shard, WantedPrices wanted) {
+        Shelf shelf = shelves.get(shard);
+        if (shelf.copy().prefetchAfter() != null) {
+            shelf.readThrough().fetchAll();
+        } else if (shelf.copy().position() < wanted.getPosition()) {
+            shelf.feed().wanted();
+            shelf.feed().pollIfDue();
+        } else {
+            return shelf.copy().lend(wanted.getFrom());
+        }
+        return LentPrices.getDefaultInstance();
     }
 
     long pricesHeld() {

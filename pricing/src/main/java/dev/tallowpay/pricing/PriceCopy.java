@@ -2,6 +2,8 @@ package dev.tallowpay.pricing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.store.api.Change;
 import dev.tallowpay.store.api.Changes;
@@ -28,9 +30,9 @@ final class PriceCopy {
     private String prefetchedThrough = "";
     private boolean prefetchedAll;
 
-    PriceCopy(Clock clock, long maxBytes) {
+    PriceCopy(Clock clock, long maxBytes, byte[] salt) {
         this.clock = clock;
-        table = new PriceTable(maxBytes);
+        table = new PriceTable(maxBytes, salt);
     }
 
     /** Null if any is missing, or the copy is too old to use. */
@@ -119,6 +121,31 @@ final class PriceCopy {
             prefetchedThrough = rows.isEmpty() ? after : rows.getLast().getName();
             prefetchedAll = !more;
         }
+    }
+
+    /** A part of this copy, for another node. */
+    LentPrices lend(long from) {
+        PriceTable.Part part = table.part(from);
+        return LentPrices.newBuilder()
+                .setReady(true)
+                .setPosition(position)
+                .setTotal(table.size())
+                .setSlots(ByteString.copyFrom(part.slots()))
+                .setNext(part.next())
+                .build();
+    }
+
+    /**
+     * Keeps another node's prices unless the feed has overtaken them, and returns whether it did. Unlike a read
+     * they confirm nothing: their lender may have been cut off for any time.
+     */
+    boolean keepLent(LentPrices lent) {
+        if (!lent.getReady() || lent.getPosition() < position) {
+            return false;
+        }
+        table.putAll(lent.getSlots().asReadOnlyByteBuffer(), lent.getTotal());
+        prefetchedAll |= lent.getNext() == 0;
+        return true;
     }
 
     private void put(Row row, boolean admit) {

@@ -2,7 +2,6 @@ package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Digests;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 
 /**
  * Prices by product name, at 16 bytes each and with no object for the collector to trace. It grows
@@ -22,7 +21,20 @@ final class PriceTable {
     /** An entry is within this many slots of its home. Slots are never emptied, so a search ends at an empty one. */
     private static final int WINDOW = 32;
 
-    private final byte[] salt = new byte[16];
+    /** Parts of the table are named by the top 32 bits of their digests. */
+    private static final long ALL_DIGESTS = 1L << 32;
+
+    /** Half a MiB, which keeps neither loop from its calls for more than a millisecond or so. */
+    private static final int PART_SLOTS = 1 << 15;
+
+    /**
+     * Slots as they are, for another table with the same salt.
+     *
+     * @param next where the next part begins, or 0
+     */
+    record Part(ByteBuffer slots, long next) {}
+
+    private final byte[] salt;
     private final int maxSlots;
 
     /** Pairs: the digest's first 64 bits; 24 more and the price. The last window runs past the last home. */
@@ -32,9 +44,9 @@ final class PriceTable {
     private int size;
     private int evictions;
 
-    PriceTable(long maxBytes) {
+    PriceTable(long maxBytes, byte[] salt) {
         maxSlots = Math.clamp(maxBytes / SLOT_BYTES, WINDOW, 1 << 28);
-        new SecureRandom().nextBytes(salt);
+        this.salt = salt;
     }
 
     int size() {
@@ -55,14 +67,42 @@ final class PriceTable {
     /** @param admit whether to add the product if it is not held; one that is held is always updated */
     void put(byte[] name, long price, boolean admit) {
         ByteBuffer digest = digest(name);
-        long high = digest.getLong();
-        long low = (digest.getLong() & ~PRICE_MASK) | price;
+        put(digest.getLong(), (digest.getLong() & ~PRICE_MASK) | price, admit);
+    }
+
+    Part part(long from) {
+        long until = Math.min(ALL_DIGESTS, from + Math.ceilDiv(ALL_DIGESTS * PART_SLOTS, slots()));
+        int first = home(from << 32);
+        int end = home((until << 32) - 1) + 2 * WINDOW;
+        ByteBuffer slots = ByteBuffer.allocate((end - first) * Long.BYTES);
+        for (int at = first; at < end; at += 2) {
+            long top = words[at] >>> 32;
+            if (words[at + 1] != 0 && top >= from && top < until) {
+                slots.putLong(words[at]).putLong(words[at + 1]);
+            }
+        }
+        return new Part(slots.flip(), until % ALL_DIGESTS);
+    }
+
+    /** Takes in a part of a table that holds {@code total} prices. */
+    void putAll(ByteBuffer slots, int total) {
+        // A part is one run of homes, and would overflow their windows in a table that had yet to grow.
+        int needed = Math.min(maxSlots, 4 * Integer.highestOneBit(total));
+        if (slots() < needed) {
+            resize(needed);
+        }
+        while (slots.hasRemaining()) {
+            put(slots.getLong(), slots.getLong(), !full());
+        }
+    }
+
+    private void put(long high, long low, boolean admit) {
         int at = find(high, low);
         if (at >= 0 && words[at + 1] != 0) {
             words[at + 1] = low;
         } else if (admit) {
             if (crowded() && slots() < maxSlots) {
-                grow();
+                resize(Math.min(maxSlots, slots() * 2));
             }
             insert(high, low);
         }
@@ -99,9 +139,8 @@ final class PriceTable {
         words[at + 1] = low;
     }
 
-    private void grow() {
+    private void resize(int slots) {
         long[] old = words;
-        int slots = Math.min(maxSlots, slots() * 2);
         words = new long[2 * slots];
         homes = slots - WINDOW + 1;
         size = 0;

@@ -2,7 +2,10 @@ package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.WantedPrices;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
@@ -25,13 +28,21 @@ public final class PricingRole implements Role {
         carts = new Carts(catalog);
     }
 
-    public static Role start(Node node) {
-        return start(node, PricingSettings.forHeap(Runtime.getRuntime().maxMemory()));
+    public static Role start(Node node, byte[] clusterSecret) {
+        return start(node, PricingSettings.forHeap(Runtime.getRuntime().maxMemory(), clusterSecret));
     }
 
     public static Role start(Node node, PricingSettings settings) {
         PricingRole role = new PricingRole(node, settings);
-        Exchange.serve(node, role::handle);
+        Service attempts = Exchange.service(node, role::handle);
+        node.serve((call, done) -> {
+            if (call.context().flow() == Flow.PRICE_FEED) {
+                done.accept(Reply.Answer.of(role.catalog.lend(call.shard(), call.as(WantedPrices.parser()))));
+            } else {
+                attempts.call(call, done);
+            }
+        });
+        node.advertise(Standing.SERVING);
         return role;
     }
 

@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ final class ReadThrough {
     private final int prefetchRows;
     private final Counter reads;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
+    private boolean fetchingAll;
     private boolean busy;
     private long busySince;
 
@@ -74,6 +76,14 @@ final class ReadThrough {
         }
     }
 
+    /** Prefetches the rest of the shelf without waiting for misses, until it is done or a query fails. */
+    void fetchAll() {
+        fetchingAll = true;
+        if (!busy) {
+            next();
+        }
+    }
+
     private void query() {
         List<Waiter> served = new ArrayList<>();
         Set<String> products = new LinkedHashSet<>();
@@ -83,9 +93,10 @@ final class ReadThrough {
         }
         Query.Builder query = Query.newBuilder().setOwner(owner);
         products.forEach(product -> query.addReads(Read.newBuilder().setRow(product)));
-        String prefetchAfter = prefetchRows > 0 ? copy.prefetchAfter() : null;
+        int rows = fetchingAll ? StoreLimits.PAGE_ITEMS : prefetchRows;
+        String prefetchAfter = rows > 0 ? copy.prefetchAfter() : null;
         if (prefetchAfter != null) {
-            query.addReads(Ops.scan("", prefetchAfter, prefetchRows));
+            query.addReads(Ops.scan("", prefetchAfter, rows));
         }
         long sentAt = loop.nanos();
         reads.inc();
@@ -99,6 +110,7 @@ final class ReadThrough {
                 },
                 cause -> {
                     // Those who came since would fare no better, and have waited long enough.
+                    fetchingAll = false;
                     served.addAll(waiting);
                     waiting.clear();
                     served.forEach(waiter -> waiter.done().accept(new Lookup.Failed(cause)));
@@ -107,7 +119,8 @@ final class ReadThrough {
     }
 
     private void next() {
-        busy = !waiting.isEmpty();
+        fetchingAll &= copy.prefetchAfter() != null;
+        busy = fetchingAll || !waiting.isEmpty();
         if (busy) {
             busySince = loop.nanos();
             loop.atEndOfTurn(this::query);

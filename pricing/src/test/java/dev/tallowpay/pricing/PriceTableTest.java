@@ -8,14 +8,17 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class PriceTableTest {
+    private static final byte[] SALT = new byte[16];
+
     @Property(tries = 50, seed = "1")
     void aPriceIsTheLastOnePutOrAbsent(@ForAll long seed) {
         Random random = new Random(seed);
         int maxBytes = random.nextInt(512, 20_000);
-        PriceTable table = new PriceTable(maxBytes);
+        PriceTable table = new PriceTable(maxBytes, SALT);
         long[] model = new long[1000];
         for (int step = 0; step < 10_000; step++) {
             int product = random.nextInt(model.length);
@@ -33,7 +36,7 @@ class PriceTableTest {
 
     @Test
     void aSmallHeapHoldsAMillionPrices() {
-        PriceTable table = new PriceTable(PricingSettings.forHeap(128 << 20).tableBytes());
+        PriceTable table = new PriceTable(PricingSettings.forHeap(128 << 20, SALT).tableBytes(), SALT);
         IntStream.range(0, 1_000_000).forEach(product -> table.put(name(product), product + 1, true));
 
         assertThat(table.full()).isFalse();
@@ -41,6 +44,26 @@ class PriceTableTest {
                         .filter(product -> table.get(name(product)) == product + 1)
                         .count())
                 .isGreaterThan(999_000);
+    }
+
+    @Property(tries = 10, seed = "2")
+    void partsCarryAWholeTableToOneOfAnotherSize(@ForAll @IntRange(min = 1, max = 200_000) int products) {
+        PriceTable lender = new PriceTable(32 << 20, SALT);
+        PriceTable borrower = new PriceTable(25 << 20, SALT);
+        IntStream.range(0, products).forEach(product -> lender.put(name(product), product + 1, true));
+        borrower.put(name(0), 7, true);
+
+        long from = 0;
+        do {
+            PriceTable.Part part = lender.part(from);
+            assertThat(part.slots().remaining()).isLessThan(1 << 20);
+            borrower.putAll(part.slots(), lender.size());
+            from = part.next();
+        } while (from != 0);
+
+        assertThat(borrower.size()).isEqualTo(lender.size());
+        assertThat(IntStream.range(0, products))
+                .allMatch(product -> borrower.get(name(product)) == lender.get(name(product)));
     }
 
     private static byte[] name(int product) {

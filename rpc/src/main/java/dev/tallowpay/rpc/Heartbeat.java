@@ -8,6 +8,7 @@ import java.time.Duration;
  */
 final class Heartbeat {
     private static final long OVERDUE_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long TOLD_NANOS = Duration.ofMillis(250).toNanos();
     private static final long IDLE_NANOS = Duration.ofSeconds(15).toNanos();
     private static final long SILENT_NANOS = Duration.ofMillis(90).toNanos();
 
@@ -27,6 +28,17 @@ final class Heartbeat {
             expecting = true;
             expectingSince = now;
         }
+    }
+
+    /** Returns whether a message, which brings no reply of its own, should take a ping with it. */
+    boolean told(long now) {
+        boolean ping = !pinged && now - heardAt > TOLD_NANOS;
+        pinged |= ping;
+        return ping;
+    }
+
+    boolean waiting() {
+        return expecting || pinged;
     }
 
     void heard(long now) {

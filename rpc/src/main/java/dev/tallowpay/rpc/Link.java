@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import io.netty.channel.ChannelException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class Link {
     private final Peer peer;
     private final Function<Link, Outgoing> dialer;
     private final long madeAt;
+    private final Consumer<Link> watcher;
+    private boolean watched;
     private @Nullable Outgoing current;
     private @Nullable Outgoing dialling;
     private long dialledAt;
@@ -33,10 +36,12 @@ final class Link {
     private long lastWorkedAt;
     private boolean firstDial = true;
 
-    Link(Peer peer, Function<Link, Outgoing> dialer, long now) {
+    /** @param watcher is asked to {@link #tick} the link until it is at {@link #rest} */
+    Link(Peer peer, Function<Link, Outgoing> dialer, Consumer<Link> watcher, long now) {
         this.peer = peer;
         this.dialer = dialer;
         this.madeAt = now;
+        this.watcher = watcher;
         this.lastWorkedAt = now;
         this.dialledAt = now - SLOW_REDIAL_NANOS;
     }
@@ -48,6 +53,7 @@ final class Link {
     /** The connection, if it can take more bytes. */
     @Nullable
     Outgoing open() {
+        watch();
         return current != null && current.writable() ? current : null;
     }
 
@@ -62,6 +68,19 @@ final class Link {
 
     long establishedAt() {
         return establishedAt;
+    }
+
+    void watch() {
+        if (!watched) {
+            watched = true;
+            watcher.accept(this);
+        }
+    }
+
+    /** Ends the watch if the link is up and waits for nothing, and returns whether it did. */
+    boolean rest() {
+        watched = current == null || dialling != null || current.waiting();
+        return !watched;
     }
 
     void tick(long now, long awakeNanos) {
@@ -99,6 +118,7 @@ final class Link {
     void closed(Outgoing connection) {
         if (connection.equals(current)) {
             current = null;
+            watch();
         } else if (connection.equals(dialling)) {
             dialling = null;
             firstDial = false;

@@ -8,9 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The links that this node has needed so far, and the one timer that looks after them all. */
+/**
+ * The links that this node has needed so far, and the one timer that looks after them. It runs only while some
+ * link is in use or in trouble, and visits only those, so that an idle link or node costs next to nothing.
+ */
 final class Links {
-    static final Duration TICK = Duration.ofMillis(25);
+    private static final Duration TICK = Duration.ofMillis(25);
+
+    /** Idle links are looked at this often, to see whether a ping is due. */
+    static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
     /** Short, so that a healed partition is noticed at once and not at the kernel's next SYN. */
     private static final int CONNECT_TIMEOUT_MILLIS = 400;
@@ -21,7 +27,7 @@ final class Links {
     private final RpcSettings settings;
     private final Handshake handshake;
     private final Map<Peer, Link> byPeer = new HashMap<>();
-    private final List<Link> all = new ArrayList<>();
+    private final List<Link> watched = new ArrayList<>();
     private long tickedAt;
     private long liveCalls;
 
@@ -29,15 +35,14 @@ final class Links {
         this.loop = loop;
         this.settings = settings;
         this.handshake = handshake;
-        this.tickedAt = loop.nanos();
     }
 
     Link to(Peer peer) {
         Link link = byPeer.get(peer);
         if (link == null) {
-            link = new Link(peer, this::dial, loop.nanos());
+            link = new Link(peer, this::dial, this::watch, loop.nanos());
             byPeer.put(peer, link);
-            all.add(link);
+            link.watch();
             link.tick(loop.nanos(), 0);
         }
         return link;
@@ -51,13 +56,32 @@ final class Links {
         return liveCalls < COLD_CALLS;
     }
 
-    void tick() {
+    void rollCall() {
+        byPeer.values().forEach(Link::watch);
+    }
+
+    private void watch(Link link) {
+        if (watched.isEmpty()) {
+            scheduleTick();
+        }
+        watched.add(link);
+    }
+
+    private void scheduleTick() {
+        tickedAt = loop.nanos();
+        loop.after(TICK, this::tick);
+    }
+
+    private void tick() {
         long now = loop.nanos();
         long awake = Math.min(now - tickedAt, TICK.toNanos());
-        tickedAt = now;
         // By index: a call that times out here may lead its caller to open another link.
-        for (int i = 0; i < all.size(); i++) {
-            all.get(i).tick(now, awake);
+        for (int i = 0; i < watched.size(); i++) {
+            watched.get(i).tick(now, awake);
+        }
+        watched.removeIf(Link::rest);
+        if (!watched.isEmpty()) {
+            scheduleTick();
         }
     }
 

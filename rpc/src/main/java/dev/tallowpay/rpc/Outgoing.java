@@ -66,6 +66,19 @@ final class Outgoing extends Connection {
                 call.body()));
     }
 
+    /** Sends a message, to which no reply will come. */
+    void tell(byte[] message, long now) {
+        send(new Frame.Message(message));
+        if (heartbeat.told(now)) {
+            send(new Frame.Ping(now));
+        }
+    }
+
+    /** Whether a reply or a pong is still to come. */
+    boolean waiting() {
+        return !pending.isEmpty() || heartbeat.waiting();
+    }
+
     void tick(long now, long awakeNanos) {
         if (heartbeat.tick(now, awakeNanos)) {
             send(new Frame.Ping(now));

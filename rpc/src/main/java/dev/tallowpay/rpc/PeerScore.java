@@ -11,18 +11,25 @@ final class PeerScore {
     private static final double FAILURE_NANOS = 250e6;
     private static final double TOLERANCE_NANOS = 10e6;
     private static final double FADE_NANOS = 700e6;
+
+    /** A peer that is called for one shift in a round must not be forgiven from one shift to the next. */
+    private static final double FADE_IN_SHIFTS_NANOS = 3e9;
+
     private static final double SMOOTHING = 0.125;
     private static final long WARM_UP_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private final double fadeNanos;
     private double costNanos;
     private long updatedAt;
 
-    PeerScore(long now) {
+    PeerScore(boolean worksInShifts, long now) {
+        fadeNanos = worksInShifts ? FADE_IN_SHIFTS_NANOS : FADE_NANOS;
         updatedAt = now;
     }
 
-    void record(Reply reply, long latencyNanos, long now) {
-        double sample = reply instanceof Reply.Answer ? Math.min((double) latencyNanos, FAILURE_NANOS) : FAILURE_NANOS;
+    /** @param excessNanos how much longer than usual an answer took */
+    void record(Reply reply, long excessNanos, long now) {
+        double sample = reply instanceof Reply.Answer ? Math.min((double) excessNanos, FAILURE_NANOS) : FAILURE_NANOS;
         double cost = cost(now);
         costNanos = cost + SMOOTHING * (sample - cost);
         updatedAt = now;
@@ -45,6 +52,6 @@ final class PeerScore {
     }
 
     private double cost(long now) {
-        return costNanos * Math.exp((updatedAt - now) / FADE_NANOS);
+        return costNanos * Math.exp((updatedAt - now) / fadeNanos);
     }
 }

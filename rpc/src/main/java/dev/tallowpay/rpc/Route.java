@@ -34,6 +34,7 @@ final class Route implements Service {
     private final WorkObserver.Work work;
     private final @Nullable Candidate[] candidates;
     private final Candidate[] usable = new Candidate[CHOICES];
+    private final UsualLatency usual;
     private boolean hasSent;
     private int held;
 
@@ -50,7 +51,8 @@ final class Route implements Service {
             case GATEWAY -> throw new IllegalArgumentException("gateways take no calls");
         };
         this.candidates = new Candidate[lane.ring().size()];
-        findUsable(lane.preferred(0));
+        this.usual = new UsualLatency(loop.nanos());
+        findUsable(lane.preferred(0, System.currentTimeMillis()));
     }
 
     @Override
@@ -71,14 +73,14 @@ final class Route implements Service {
         observer.started(work, call.context(), now);
         connection.call(call, now, reply -> {
             long end = loop.nanos();
-            chosen.score.record(reply, end - now, end);
+            chosen.score.record(reply, reply instanceof Reply.Answer ? usual.excessOf(end - now, end) : 0, end);
             done.accept(reply);
         });
     }
 
     private @Nullable Candidate choose(long now) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        int place = lane.preferred(random.nextDouble());
+        int place = lane.preferred(random.nextDouble(), System.currentTimeMillis());
         Candidate preferred = candidate(place);
         boolean present = isUsable(preferred.link);
         double warmth = PeerScore.warmth(now - preferred.link.establishedAt());
@@ -135,7 +137,7 @@ final class Route implements Service {
     private Candidate candidate(int place) {
         Candidate candidate = candidates[place];
         if (candidate == null) {
-            candidate = new Candidate(links.to(lane.ring().get(place)), new PeerScore(loop.nanos()));
+            candidate = new Candidate(links.to(lane.ring().get(place)), new PeerScore(lane.worksInShifts(), loop.nanos()));
             candidates[place] = candidate;
         }
         return candidate;

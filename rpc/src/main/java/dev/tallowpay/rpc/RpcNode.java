@@ -2,7 +2,10 @@ package dev.tallowpay.rpc;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} on real sockets. */
 public final class RpcNode implements Node, AutoCloseable {
+    private static final Duration STAFFING_PERIOD = Duration.ofMillis(500);
+
     private final RpcSettings settings;
     private final Policy policy;
     private final WorkObserver observer;
@@ -47,7 +52,7 @@ public final class RpcNode implements Node, AutoCloseable {
                     bound.cause());
         }
         node.address = (InetSocketAddress) bound.channel().localAddress();
-        node.loop.every(Links.TICK, node.links::tick);
+        node.loop.every(Links.ROLL_CALL, node.links::rollCall);
         return node;
     }
 
@@ -121,6 +126,10 @@ public final class RpcNode implements Node, AutoCloseable {
         private final Tier tier;
         private final @Nullable Service[][] routes = new Service[Flow.values().length][roster().shards()];
 
+        private final List<Lane> inShifts = new ArrayList<>();
+        private long calls;
+        private long countedSince = loop.nanos();
+
         Dependency(Tier tier) {
             this.tier = tier;
         }
@@ -130,13 +139,32 @@ public final class RpcNode implements Node, AutoCloseable {
             Flow flow = call.context().flow();
             Service route = routes[flow.ordinal()][call.shard()];
             if (route == null) {
-                var wire = new Route(
-                        loop, links, Lane.of(roster(), self(), tier, call.shard()), policy.heedsSilence(), observer);
+                var wire = new Route(loop, links, lane(call.shard()), policy.heedsSilence(), observer);
                 route = callMetrics.countMade(
                         tier, flow, policy.outbound(RpcNode.this, tier, flow, call.shard(), wire));
                 routes[flow.ordinal()][call.shard()] = route;
             }
+            calls++;
             route.call(call, done);
+        }
+
+        private Lane lane(int shard) {
+            Lane lane = Lane.of(roster(), self(), tier, shard);
+            if (lane.worksInShifts()) {
+                if (inShifts.isEmpty()) {
+                    loop.every(STAFFING_PERIOD, this::staff);
+                }
+                inShifts.add(lane);
+            }
+            return lane;
+        }
+
+        private void staff() {
+            long now = loop.nanos();
+            double callsPerS = calls * 1e9 / (now - countedSince);
+            inShifts.forEach(lane -> lane.carry(callsPerS));
+            calls = 0;
+            countedSince = now;
         }
     }
 
@@ -147,8 +175,7 @@ public final class RpcNode implements Node, AutoCloseable {
             if (connection == null) {
                 return false;
             }
-            connection.heartbeat().sent(loop.nanos());
-            connection.send(new Frame.Message(message));
+            connection.tell(message, loop.nanos());
             return true;
         }
 

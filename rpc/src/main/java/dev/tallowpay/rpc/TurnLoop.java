@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,8 +15,8 @@ import java.util.concurrent.locks.LockSupport;
  * they carry, so after a busy turn the loop lets input gather instead of waking for each packet.
  */
 final class TurnLoop implements Loop {
-    /** Bounds how much {@link #previousPoll} can overstate a request's age on an idle node. */
-    private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(50).toNanos();
+    /** To Netty, this means until there is input or a timer is due. */
+    private static final long UNTIL_WOKEN = 0;
 
     /** A shorter pause would cost more in wake-ups than it saves. */
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
@@ -28,7 +29,9 @@ final class TurnLoop implements Loop {
 
     TurnLoop(String name, Duration turnPause) {
         pauseNanos = turnPause.toNanos();
-        thread = Thread.ofPlatform().name(name).unstarted(this::run);
+        // Netty keeps its pools of buffers and other objects only for threads of this class.
+        thread = new FastThreadLocalThread(this::run, name);
+        thread.setDaemon(false);
         netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
     }
 
@@ -52,7 +55,7 @@ final class TurnLoop implements Loop {
     private void run() {
         while (!netty.isTerminated()) {
             long poll = nanos();
-            int events = netty.run(LONGEST_SLEEP_NANOS);
+            int events = netty.run(UNTIL_WOKEN);
             boolean wrote = !endOfTurn.isEmpty();
             for (Runnable action = endOfTurn.poll(); action != null; action = endOfTurn.poll()) {
                 runOrReport(action);

@@ -10,24 +10,35 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
+import org.junit.jupiter.api.Test;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class LaneTest {
+    /** Its multiples are spread evenly between 0 and 1, in every shift. */
+    private static final double GOLDEN_RATIO = 0.6180339887;
+
+    private static final int ROUND_MILLIS = (int) Shifts.ROUND.toMillis();
+
     @Property(seed = "31", tries = 60)
     void loadIsEvenForAnySizes(
             @ForAll @IntRange(min = 1, max = 40) int gateways,
             @ForAll @IntRange(min = 1, max = 120) int pricing,
-            @ForAll @IntRange(min = 1, max = 40) int shards) {
+            @ForAll @IntRange(min = 1, max = 40) int shards,
+            @ForAll @IntRange(max = 5000) int callsPerGateway) {
         Roster roster = roster(gateways, pricing, shards);
+        Assume.that(pricing <= Shifts.MAX_TEAM * Lane.lanes(shards));
         double[] load = new double[pricing];
-        int draws = 4000;
+        int draws = 8 * ROUND_MILLIS;
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
             for (int shard = 0; shard < shards; shard++) {
                 Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
+                lane.carry(callsPerGateway);
                 for (int draw = 0; draw < draws; draw++) {
-                    load[lane.preferred((draw + 0.5) / draws)]++;
+                    load[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
                 }
             }
         }
@@ -52,9 +63,58 @@ class LaneTest {
         Set<Integer> preferred = new HashSet<>();
         for (int shard = 0; shard < roster.shards(); shard++) {
             Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).get(3), Tier.PRICING, shard);
-            preferred.addAll(List.of(lane.preferred(0), lane.preferred(0.999)));
+            for (int millis = 0; millis < ROUND_MILLIS; millis++) {
+                preferred.addAll(List.of(lane.preferred(0, millis), lane.preferred(0.999, millis)));
+                assertThat(lane.nearest()).contains(lane.ring().get(lane.preferred(0.5, millis)));
+            }
         }
-        assertThat(preferred).hasSizeLessThanOrEqualTo(20);
+        assertThat(preferred).hasSizeLessThanOrEqualTo(10 * Shifts.MAX_TEAM);
+    }
+
+    @Test
+    void atThePeakOneNodeOfALaneIsOnDutyAndMoreAsTheLoadGrows() {
+        Roster roster = roster(40, 120, 10);
+
+        assertThat(onDuty(roster, 2_000)).hasSize(1);
+        assertThat(onDuty(roster, 7_000)).hasSize(3);
+        assertThat(onDuty(roster, 50_000)).hasSize(12);
+    }
+
+    @Test
+    void aShortLaneUsesAllItsNodesAllTheTime() {
+        assertThat(onDuty(roster(2, 4, 2), 1)).containsOnly(0, 1);
+    }
+
+    @Test
+    void aLaneLongerThanATeamCallsInTheRestUnderLoad() {
+        Roster roster = roster(160, 480, 40);
+        Set<Integer> used = new HashSet<>();
+        for (Peer gateway : roster.tier(Tier.GATEWAY)) {
+            Lane lane = Lane.of(roster, gateway, Tier.PRICING, 0);
+            lane.carry(2_400);
+            IntStream.range(0, ROUND_MILLIS).forEach(millis -> used.add(lane.preferred(0.5, millis)));
+        }
+
+        assertThat(used).hasSize(48);
+    }
+
+    @Test
+    void allOfATierAskTheSameNodeOfItAboutAShard() {
+        Roster roster = roster(1, 120, 10);
+
+        assertThat(roster.tier(Tier.PRICING))
+                .extracting(self -> Lane.of(roster, self, Tier.PRICING, 3).preferred(0.9, self.index()))
+                .containsOnly(36);
+    }
+
+    private static Set<Integer> onDuty(Roster roster, int callsPerGateway) {
+        Set<Integer> places = new HashSet<>();
+        for (Peer gateway : roster.tier(Tier.GATEWAY)) {
+            Lane lane = Lane.of(roster, gateway, Tier.PRICING, 0);
+            lane.carry(callsPerGateway);
+            places.addAll(List.of(lane.preferred(0.01, 1234), lane.preferred(0.99, 1234)));
+        }
+        return places;
     }
 
     private static Roster roster(int gateways, int pricing, int shards) {

@@ -19,6 +19,7 @@ class LinkTest {
                     dials.incrementAndGet();
                     throw new ChannelException("Too many open files");
                 },
+                _ -> {},
                 0);
 
         link.tick(0, 0);

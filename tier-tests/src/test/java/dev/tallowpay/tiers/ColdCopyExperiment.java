@@ -37,7 +37,7 @@ final class ColdCopyExperiment {
             for (int rows : PREFETCH_ROWS) {
                 world.restartPricing(
                         0,
-                        new PricingSettings(PricingSettings.forHeap(128 << 20).tableBytes(), rows));
+                        new PricingSettings(World.PRICING.tableBytes(), rows, World.PRICING.salt()));
                 long cpuBefore = threads.getCurrentThreadCpuTime();
                 int first = world.served(StoreRequest.KindCase.QUERY);
                 System.out.printf("%8d |", rows);

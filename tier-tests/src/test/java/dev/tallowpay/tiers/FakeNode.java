@@ -1,5 +1,6 @@
 package dev.tallowpay.tiers;
 
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -19,7 +20,12 @@ record FakeNode(World world, Peer self, Roster roster, Host loop, PrometheusRegi
 
     @Override
     public void serve(Service handler) {
-        loop.handler = handler;
+        loop.handler = (call, done) -> handler.call(call, reply -> {
+            if (call.context().flow() == Flow.PRICE_FEED) {
+                world.onLent.run();
+            }
+            done.accept(reply);
+        });
     }
 
     @Override

@@ -20,7 +20,7 @@ class StalenessTest {
     private static final int SKUS = 60;
 
     /** So small that products push each other out, and reads never stop racing the feed. */
-    private static final PricingSettings CRAMPED = new PricingSettings(2 * 64 * 16, 8);
+    private static final PricingSettings CRAMPED = new PricingSettings(2 * 64 * 16, 8, World.PRICING.salt());
 
     private final Map<String, Long> current = new HashMap<>();
     private final Map<Long, Long> replacedAt = new HashMap<>();
@@ -73,7 +73,7 @@ class StalenessTest {
         replacedAt.clear();
         quotes = 0;
         stalestMillis = 0;
-        World world = new World(seed, 3, 1, 2, cramped ? CRAMPED : PricingSettings.forHeap(128 << 20));
+        World world = new World(seed, 3, 1, 2, cramped ? CRAMPED : World.PRICING);
         world.onServed = (_, request) -> {
             if (request.hasTransaction()) {
                 Mutation.Put put = request.getTransaction()

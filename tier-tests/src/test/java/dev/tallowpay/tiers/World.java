@@ -39,6 +39,8 @@ final class World implements AutoCloseable {
     static final long OPENING_CREDIT = 10_000;
     static final Duration BUDGET = Duration.ofSeconds(2);
 
+    static final PricingSettings PRICING = PricingSettings.forHeap(128 << 20, new byte[32]);
+
     record Member(Host host, Role role) {}
 
     final Time time = new Time();
@@ -52,6 +54,9 @@ final class World implements AutoCloseable {
     /** Runs when a shard has served a call, before the reply leaves. */
     BiConsumer<Call, StoreRequest> onServed = (_, _) -> {};
 
+    /** Runs when a pricing node has answered another, before the reply leaves. */
+    Runnable onLent = () -> {};
+
     private final Path folder = Files.createTempDirectory("tallowpay-tiers");
     private final Host gateway = new Host(time);
     private final Roster roster;
@@ -59,7 +64,7 @@ final class World implements AutoCloseable {
     private int attempts;
 
     World(long seed, int pricingNodes, int ledgerNodes, int shardCount) throws IOException {
-        this(seed, pricingNodes, ledgerNodes, shardCount, PricingSettings.forHeap(128 << 20));
+        this(seed, pricingNodes, ledgerNodes, shardCount, PRICING);
     }
 
     World(long seed, int pricingNodes, int ledgerNodes, int shardCount, PricingSettings settings) throws IOException {
@@ -160,6 +165,10 @@ final class World implements AutoCloseable {
     void route(Host from, Tier tier, Call call, Consumer<Reply> done) {
         if (tier == Tier.STORE) {
             network.call(from, shards.get(call.shard()).host, call, done);
+            return;
+        }
+        if (tier == Tier.PRICING) {
+            network.call(from, pricing.get(call.shard() % pricing.size()).host(), call, done);
             return;
         }
         List<Member> running =

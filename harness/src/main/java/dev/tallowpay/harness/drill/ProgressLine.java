@@ -12,7 +12,7 @@ final class ProgressLine {
     private final Supplier<Progress> totals;
     private final long zeroNanos;
     private final Consumer<String> out;
-    private Progress last = new Progress(0, 0, 0);
+    private Progress last = Progress.none();
     private double lastS;
 
     ProgressLine(Supplier<Progress> totals, long zeroNanos, Consumer<String> out) {
@@ -26,12 +26,12 @@ final class ProgressLine {
         double nowS = (System.nanoTime() - zeroNanos) / 1e9;
         double spanS = nowS - lastS;
         if (spanS > PERIOD.toSeconds() / 2.0) {
-            out.accept("%6.1f s  organic %,8.0f/s   attempts %,8.0f/s   good %,8.0f/s"
+            out.accept("%6.1f s  organic %,8.0f/s   attempts %,8.0f/s   good %,8.0f/s   p50 %4.0f ms   p99 %4.0f ms"
                     .formatted(
                             nowS,
                             (now.organic() - last.organic()) / spanS,
                             (now.attempts() - last.attempts()) / spanS,
-                            (now.good() - last.good()) / spanS));
+                            (now.good() - last.good()) / spanS, now.latencyMsSince(last, 50), now.latencyMsSince(last, 99)));
         }
         last = now;
         lastS = nowS;

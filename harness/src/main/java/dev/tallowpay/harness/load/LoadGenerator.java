@@ -50,7 +50,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Lanes lanes;
     private int trials;
     private Played played;
-    private volatile Progress progress = new Progress(0, 0, 0);
+    private volatile Progress progress = Progress.none();
     private boolean closed;
 
     /** What the load log says of the run. */

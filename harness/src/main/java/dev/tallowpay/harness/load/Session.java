@@ -43,7 +43,7 @@ final class Session {
     }
 
     Progress progress() throws IOException, InterruptedException {
-        return new Progress(sum(spell -> spell.organic), sum(spell -> spell.attempts), sum(spell -> spell.answered));
+        return new Progress(sum(spell -> spell.organic), sum(spell -> spell.attempts), sum(spell -> spell.answered), merged(spell -> spell.allLatencyMicros));
     }
 
     void stop() throws IOException, InterruptedException {

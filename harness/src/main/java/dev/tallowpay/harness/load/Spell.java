@@ -10,6 +10,9 @@ final class Spell {
     /** Of calls planned within the span of interest. */
     final Histogram latencyMicros = new Histogram(3);
 
+    /** Of all calls, and coarse, since it is read often. */
+    final Histogram allLatencyMicros = new Histogram(2);
+
     /** Of attempts planned since that span began. */
     final Histogram lagMicros = new Histogram(2);
 
@@ -63,8 +66,10 @@ final class Spell {
 
     void answered(Call call, long attemptPlannedAt, long now) {
         answered++;
+        long micros = Math.max(0, now - attemptPlannedAt) / 1_000;
+        allLatencyMicros.recordValue(micros);
         if (inSpan(call)) {
-            latencyMicros.recordValue(Math.max(0, now - attemptPlannedAt) / 1_000);
+            latencyMicros.recordValue(micros);
             slowInSpan += now - attemptPlannedAt > Trial.MOST_P99_MS * 1_000_000 ? 1 : 0;
         }
     }

@@ -1,0 +1,52 @@
+package dev.tallowpay.rpc;
+
+import java.time.Duration;
+
+/**
+ * Lets the nodes of a long lane take its calls in turn, a few dozen milliseconds each. A node then works in full
+ * batches with its code in the processor's cache, and sleeps until its next shift, where an even share at every moment
+ * would wake it for each call. Over a round all do the same work, so all stay compiled and keep their prices current.
+ *
+ * <p>Callers agree on who is on duty by the wall clock, and on how many posts the lane needs by their own rates.
+ * Disagreement only makes batches smaller.
+ */
+final class Shifts {
+    /** Shorter than the time for which a pricing node goes on polling prices that nobody asks for. */
+    static final Duration ROUND = Duration.ofMillis(660);
+
+    /** Bounds a caller's links. The nodes beyond it wait until the load calls for more posts. */
+    static final int MAX_TEAM = 12;
+
+    /** Fills a node's turns, and takes under half of a slow core. */
+    private static final double POST_CALLS_PER_S = 10_000;
+
+    /** A lane this short has few wake-ups to save, and its callers use all of it whenever one node is slow. */
+    private static final int SHORT_LANE = 3;
+
+    private final int places;
+    private int posts;
+    private int team;
+
+    /** @param places the nodes in the lane, rounded up */
+    Shifts(int places) {
+        this.places = places;
+        staffFor(0);
+    }
+
+    /** @param callsPerS of all callers of the lane together */
+    void staffFor(double callsPerS) {
+        posts = rotate() ? (int) Math.clamp(Math.ceil(callsPerS / POST_CALLS_PER_S), 1, places) : places;
+        team = Math.min(MAX_TEAM, Math.ceilDiv(places, posts));
+    }
+
+    boolean rotate() {
+        return places > SHORT_LANE;
+    }
+
+    /** Moves a point of the lane, from 0 to 1, to the node that is on duty for it. */
+    double onDuty(double point, long wallMillis) {
+        long shift = Math.floorMod(wallMillis, ROUND.toMillis()) * team / ROUND.toMillis();
+        int post = (int) (point * posts);
+        return (double) post / posts + (shift + point * posts - post) / Math.max(places, posts * team);
+    }
+}

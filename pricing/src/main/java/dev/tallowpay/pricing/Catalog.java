@@ -3,9 +3,9 @@ package dev.tallowpay.pricing;
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.LentPrices;
-import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.store.api.Branch;
@@ -56,7 +56,7 @@ final class Catalog {
                     copy,
                     new PriceFeed(node.loop(), store, shard, copy),
                     new ReadThrough(node.loop(), store, shard, owner, copy, settings.prefetchRows(), reads),
- new Borrower(node, shard, copy)));
+                    new Borrower(node, shard, copy)));
         }
         node.loop().every(PriceFeed.PERIOD, this::poll);
     }

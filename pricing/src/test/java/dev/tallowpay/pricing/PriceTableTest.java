@@ -36,7 +36,8 @@ class PriceTableTest {
 
     @Test
     void aSmallHeapHoldsAMillionPrices() {
-        PriceTable table = new PriceTable(PricingSettings.forHeap(128 << 20, SALT).tableBytes(), SALT);
+        PriceTable table =
+                new PriceTable(PricingSettings.forHeap(128 << 20, SALT).tableBytes(), SALT);
         IntStream.range(0, 1_000_000).forEach(product -> table.put(name(product), product + 1, true));
 
         assertThat(table.full()).isFalse();

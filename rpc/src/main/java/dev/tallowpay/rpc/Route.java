@@ -137,7 +137,8 @@ final class Route implements Service {
     private Candidate candidate(int place) {
         Candidate candidate = candidates[place];
         if (candidate == null) {
-            candidate = new Candidate(links.to(lane.ring().get(place)), new PeerScore(lane.worksInShifts(), loop.nanos()));
+            candidate =
+                    new Candidate(links.to(lane.ring().get(place)), new PeerScore(lane.worksInShifts(), loop.nanos()));
             candidates[place] = candidate;
         }
         return candidate;

@@ -57,7 +57,8 @@ class BorrowingTest {
         List<String> changed = IntStream.range(0, 20).mapToObj(i -> "sku" + i).toList();
         world.onLent = () -> {
             world.onLent = () -> {};
-            changed.forEach(sku -> world.send(2, Calls.setPrice(MERCHANT, "new-" + sku, sku, 120), World.BUDGET, World::answer));
+            changed.forEach(sku ->
+                    world.send(2, Calls.setPrice(MERCHANT, "new-" + sku, sku, 120), World.BUDGET, World::answer));
             world.network.nextDelay = Duration.ofMillis(900);
         };
         price(1, "sku9998");

@@ -35,9 +35,7 @@ final class ColdCopyExperiment {
             System.out.println(
                     "prefetch | queries per basket until 10, 30, 60, 120, 300 s | queries | held | CPU s (first row warms up)");
             for (int rows : PREFETCH_ROWS) {
-                world.restartPricing(
-                        0,
-                        new PricingSettings(World.PRICING.tableBytes(), rows, World.PRICING.salt()));
+                world.restartPricing(0, new PricingSettings(World.PRICING.tableBytes(), rows, World.PRICING.salt()));
                 long cpuBefore = threads.getCurrentThreadCpuTime();
                 int first = world.served(StoreRequest.KindCase.QUERY);
                 System.out.printf("%8d |", rows);

@@ -31,7 +31,9 @@ final class ProgressLine {
                             nowS,
                             (now.organic() - last.organic()) / spanS,
                             (now.attempts() - last.attempts()) / spanS,
-                            (now.good() - last.good()) / spanS, now.latencyMsSince(last, 50), now.latencyMsSince(last, 99)));
+                            (now.good() - last.good()) / spanS,
+                            now.latencyMsSince(last, 50),
+                            now.latencyMsSince(last, 99)));
         }
         last = now;
         lastS = nowS;

@@ -43,7 +43,11 @@ final class Session {
     }
 
     Progress progress() throws IOException, InterruptedException {
-        return new Progress(sum(spell -> spell.organic), sum(spell -> spell.attempts), sum(spell -> spell.answered), merged(spell -> spell.allLatencyMicros));
+        return new Progress(
+                sum(spell -> spell.organic),
+                sum(spell -> spell.attempts),
+                sum(spell -> spell.answered),
+                merged(spell -> spell.allLatencyMicros));
     }
 
     void stop() throws IOException, InterruptedException {

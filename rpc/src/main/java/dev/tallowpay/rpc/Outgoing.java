@@ -22,6 +22,7 @@ final class Outgoing extends Connection {
     private final Map<Integer, Pending> pending = new HashMap<>();
     private @Nullable PeerClock peerClock;
     private Standing standing = Standing.STANDBY;
+    private @Nullable Long stoodDownAt;
     private int nextId;
     private long nextExpiry;
 
@@ -36,6 +37,11 @@ final class Outgoing extends Connection {
 
     Standing standing() {
         return standing;
+    }
+
+    /** Whether the peer gave notice, after that moment, that it no longer serves. */
+    boolean stoodDownAfter(long moment) {
+        return stoodDownAt != null && stoodDownAt - moment > 0;
     }
 
     Heartbeat heartbeat() {
@@ -112,10 +118,17 @@ final class Outgoing extends Connection {
         switch (frame) {
             case Frame.Proof proof when !trusted() -> answerChallenge(proof, now);
             case Frame.Pong pong when trusted() -> onPong(pong, now);
-            case Frame.Notice notice when trusted() -> standing = notice.standing();
+            case Frame.Notice notice when trusted() -> onNotice(notice.standing(), now);
             case Frame.Response response when peerClock != null -> onResponse(response, now);
             default -> reject("unexpected frame");
         }
+    }
+
+    private void onNotice(Standing next, long now) {
+        if (standing == Standing.SERVING) {
+            stoodDownAt = now;
+        }
+        standing = next;
     }
 
     private void answerChallenge(Frame.Proof proof, long now) {

@@ -13,7 +13,7 @@ final class Route implements Service {
     /** Usable peers among which traffic may spill. */
     private static final int CHOICES = 3;
 
-    /** A new route holds this many calls while its links are first being made. */
+    /** A route without a usable peer holds this many calls while it expects one. */
     private static final int MAX_HELD = 256;
 
     /** Short enough that a refusal after it is still a quick one. */
@@ -151,11 +151,18 @@ final class Route implements Service {
                 && !(heedsSilence && connection.heartbeat().silent());
     }
 
-    /** Whether a link is still being made for the first time. One that has failed, or is overdue, is not waited for. */
-    private boolean connecting(long now) {
-        long patienceNanos = links.cold() ? COLD_HOLD_NANOS : HOLD_NANOS;
+    /** Whether a first link is still being made, or a peer has only just stood down, as a leader does for its heir. */
+    private boolean expectsPeer(long now) {
+        long connectingNanos = links.cold() ? COLD_HOLD_NANOS : HOLD_NANOS;
         for (Candidate candidate : candidates) {
-            if (candidate != null && candidate.link.untried() && now - candidate.link.madeAt() <= patienceNanos) {
+            if (candidate == null) {
+                continue;
+            }
+            Link link = candidate.link;
+            Outgoing connection = link.open();
+            if (connection == null
+                    ? !hasSent && link.untried() && now - link.madeAt() <= connectingNanos
+                    : connection.stoodDownAfter(now - HOLD_NANOS)) {
                 return true;
             }
         }
@@ -163,7 +170,7 @@ final class Route implements Service {
     }
 
     private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {
-        if (hasSent || held >= MAX_HELD || !connecting(now)) {
+        if (held >= MAX_HELD || !expectsPeer(now)) {
             done.accept(new Reply.Refused(Cause.UNAVAILABLE));
             return;
         }

@@ -96,6 +96,30 @@ class RpcNodeTest {
     }
 
     @Test
+    void aCallWaitsAMomentForTheHeirOfAPeerThatStandsDown() {
+        RpcNode pricing = cluster.start(Tier.PRICING, 0);
+        serve(pricing, (call, done) -> {
+            pricing.advertise(call.body().length > 0 ? Standing.STANDBY : Standing.SERVING);
+            ECHO.call(call, done);
+        });
+        awaitAnswer();
+        Service route = CompletableFuture.supplyAsync(() -> gateway.dependency(Tier.PRICING), gateway.loop())
+                .join();
+        var second = new CompletableFuture<Reply>();
+        var waited = new CompletableFuture<Boolean>();
+
+        // The notice comes just ahead of the first call's answer.
+        gateway.loop()
+                .execute(() -> route.call(new Call(context(gateway, Duration.ofSeconds(10)), 0, new byte[1]), _ -> {
+                    route.call(new Call(context(gateway, Duration.ofSeconds(10)), 0, new byte[0]), second::complete);
+                    waited.complete(!second.isDone());
+                }));
+
+        assertThat(waited.join()).isTrue();
+        assertThat(second.join()).as("with no heir").isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
+    }
+
+    @Test
     void aCallThatItIsTooLateToRefuseWaitsForAnotherChance() {
         var starts = new AtomicInteger();
         serve(cluster.start(Tier.PRICING, 0), (call, done) -> {

@@ -24,11 +24,16 @@ import java.util.stream.Stream;
  * with a profile can a node skip the slow code that would gather one.
  */
 public final class Training {
-    private static final int VISITS_BEFORE = 300;
-    private static final int VISITS_AFTER = 1_000;
+    private static final int VISITS_BEFORE = 200;
+    private static final int VISITS_AFTER = 600;
     private static final Duration STALL = Duration.ofMillis(600);
-    /** Thresholds are lowered so that seconds of load stand for minutes; any lower, and C2 would distrust the counts. */
-    private static final List<String> RECORDING = List.of("-XX:CompileThresholdScaling=0.25");
+
+    private static final List<String> RECORDING = List.of(
+            // So that seconds of load stand for minutes. Any lower, and C2 would distrust the counts.
+            "-XX:CompileThresholdScaling=0.2",
+            // It matters that C2 compiles a method, not how well.
+            "-XX:MaxInlineLevel=1",
+            "-XX:-DoEscapeAnalysis");
     /** The other nodes live too briefly to repay C2. */
     private static final List<String> SUPPORTING = List.of("-XX:TieredStopAtLevel=1");
 

@@ -13,6 +13,7 @@
     <module>client</module>
     <module>adapters/grpc</module>
     <module>adapters/http</module>
+    <module>adapters/micrometer</module>
     <module>adapters/servlet</module>
     <module>rpc</module>
     <module>raft</module>

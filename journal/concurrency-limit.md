@@ -43,5 +43,4 @@ no scheduler: with checkouts at 75% of capacity and reads at 225%, over 99% of c
 - **The cut ate the reserve.** A hot tenant may use only two thirds of a limit. A cut to "what is in flight" removed
   the empty third, and 2.4% of the light tenants' calls were refused. Changing the fraction did nothing; the cut now
   keeps the reserve.
-- Inferred delay does not share equally: callers got 172 to 429 calls a second where 250 is fair. We suspect their
-  slightly different baselines, and left it: its test allows half to twice an equal part, where reported delay must stay within 20%.
+- Inferred delay shares less equally: see [inferred-shares.md](inferred-shares.md).

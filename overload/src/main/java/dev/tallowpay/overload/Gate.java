@@ -10,7 +10,7 @@ package dev.tallowpay.overload;
 public final class Gate {
     private final Clock clock;
     private final ConcurrencyLimit limit;
-    private final StallDetector stall = new StallDetector();
+    private final StallDetector stall;
     private final FairShare fairShare = new FairShare();
     private int inFlight;
     private boolean inStall;
@@ -21,6 +21,7 @@ public final class Gate {
     public Gate(ConcurrencyLimit limit, Clock clock) {
         this.limit = limit;
         this.clock = clock;
+        this.stall = new StallDetector(clock);
     }
 
     /**

@@ -22,12 +22,22 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
 
     private static final int CALM_WINDOWS = 20;
 
+    /**
+     * Callers' baselines differ by a millisecond or so. A queue that sat exactly at the target would be under it for
+     * one of them, who would grow, and over it for the rest. Seen this much late it swings, and all cut together.
+     * That matters only while the limit binds; otherwise a queue is better seen at once.
+     */
+    private static final double LAG_NANOS = 100e6;
+
     private final QueueDelayLimit limit;
     private final double targetNanos;
     private double baseline = Double.NaN;
 
     private int windowsAtFloor;
     private int windowsUnreached;
+
+    private double queued;
+    private long sampledAt;
 
     private long windowStart;
     private int samples;
@@ -39,6 +49,7 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
         this.limit = new QueueDelayLimit(target, clock);
         this.targetNanos = (double) target.toNanos();
         this.windowStart = clock.nanos();
+        this.sampledAt = windowStart;
     }
 
     @Override
@@ -55,6 +66,8 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     @Override
     public void resume(long now) {
         limit.resume(now);
+        queued = 0;
+        sampledAt = now;
         startWindow(now);
     }
 
@@ -67,7 +80,11 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
         latencySum += (double) latencyNanos;
         squareSum += (double) latencyNanos * latencyNanos;
         // Not clamped at zero: among mixed calls the quick ones must offset the slow ones.
-        limit.sample(now, weight, latencyNanos, (long) (latencyNanos - TOLERANCE * baseline - noise));
+        double excess = latencyNanos - TOLERANCE * baseline - noise;
+        boolean refusing = windowsUnreached <= 1;
+        queued += (excess - queued) * (refusing ? Math.min(1, (now - sampledAt) / LAG_NANOS) : 1);
+        sampledAt = now;
+        limit.sample(now, weight, latencyNanos, (long) queued);
         long elapsed = now - windowStart;
         if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / samples) {
             learn(latencySum / samples);

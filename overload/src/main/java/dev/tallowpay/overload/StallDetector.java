@@ -16,12 +16,17 @@ final class StallDetector {
     /** Fewer calls than this prove nothing, and cost nothing. */
     private static final int EVIDENCE = 8;
 
+    private final Clock clock;
     private int unanswered;
     private long unansweredSince;
     private long lastSent;
     private long lookedAt;
     private boolean excused;
     private long usualLatencyNanos;
+
+    StallDetector(Clock clock) {
+        this.clock = clock;
+    }
 
     void sent(long now) {
         turnedAway(now);
@@ -46,7 +51,7 @@ final class StallDetector {
     }
 
     boolean stalled(long now) {
-        if (now - lookedAt > OWN_PAUSE_NANOS && unanswered > 0 && !excused) {
+        if (now - lookedAt > OWN_PAUSE_NANOS && unanswered > 0 && !excused && clock.mayHavePausedSince(lookedAt)) {
             // Once only, or a path with few calls would never be found stalled.
             excused = true;
             unansweredSince = now;

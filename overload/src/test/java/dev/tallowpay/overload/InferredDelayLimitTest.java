@@ -6,12 +6,12 @@ class InferredDelayLimitTest extends LimitBehaviour {
     /** Each caller learns its own baseline, and the one whose baseline is highest gets the most. */
     @Override
     double leastPart() {
-        return 0.5;
+        return 0.55;
     }
 
     @Override
     double greatestPart() {
-        return 2;
+        return 1.45;
     }
 
     @Override

@@ -74,6 +74,23 @@ abstract class LimitBehaviour {
     }
 
     @Test
+    void callersThatWereWarmShareABottleneckOnEverySeed() {
+        for (long seed = 1; seed <= 10; seed++) {
+            var seeded = new Rig(this::limit, seed);
+            Backend backend = seeded.backend(1000, 0.01);
+            List<Traffic> callers = seeded.gates(Rig.TARGET).stream()
+                    .map(gate -> seeded.send(List.of(gate), backend, t -> t < 10 ? 150 : 750, Claim.ANONYMOUS))
+                    .toList();
+            seeded.time.runUntil(203);
+            for (Traffic caller : callers) {
+                assertThat(caller.goodPerSecond(140, 200))
+                        .as("seed %d", seed)
+                        .isBetween(250 * leastPart(), 250 * greatestPart());
+            }
+        }
+    }
+
+    @Test
     void refusesNothingAtSixtyPercent() {
         Traffic traffic = rig.send(rig.backend(2000, 0.01), t -> 1200);
         rig.time.runUntil(183);

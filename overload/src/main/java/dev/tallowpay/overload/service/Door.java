@@ -21,8 +21,14 @@ public final class Door {
     private final Desk desk;
     private final StaleWorkFilter staleWork;
     private final Gate handlers;
+    private final Counts counts;
 
     public Door(Position position, Clock clock) {
+        this(position, clock, Meters.NONE, "");
+    }
+
+    /** The name tags its metrics. */
+    public Door(Position position, Clock clock, Meters meters, String name) {
         this.position = position;
         this.clock = clock;
         this.desk = position.edge()
@@ -30,6 +36,7 @@ public final class Door {
                 : new InnerDesk(position.retryShare(), clock);
         this.staleWork = new StaleWorkFilter(clock);
         this.handlers = new Gate(new InferredDelayLimit(PeerLimit.QUEUE_TARGET, clock), clock);
+        this.counts = new Counts(meters, "server", name, handlers);
     }
 
     /**
@@ -41,21 +48,27 @@ public final class Door {
         Visit visit = desk.recognise(request);
         Deadline deadline = position.edge() ? request.workDeadline() : request.deadline();
         if (deadline.expiredAt(clock.nanos())) {
-            return new Stay.Refused(Trouble.EXPIRED, desk.unanswered(request, visit, 1));
+            return refuse(Trouble.EXPIRED, request, visit);
         }
         Reception.Entry entry =
                 staleWork.shouldDrop(queuedNanos) ? Reception.Entry.REFUSED : desk.admit(request, visit, queuedNanos);
         if (entry == Reception.Entry.REFUSED) {
-            return new Stay.Refused(Trouble.OVERLOADED, desk.unanswered(request, visit, 1));
+            return refuse(Trouble.OVERLOADED, request, visit);
         }
         boolean probe = entry == Reception.Entry.AS_PROBE;
         Admission admission = handlers.enter(new Claim(request.caller(), request.caller(), 1), probe);
         if (!(admission instanceof Gate.Permit permit)) {
-            return new Stay.Refused(Trouble.of(admission), desk.unanswered(request, visit, 1));
+            return refuse(Trouble.of(admission), request, visit);
         }
         boolean bounded = request.budgetNanos() < Request.UNBOUNDED;
         var errand = new Errand(clock, bounded ? deadline : null, visit != Visit.FIRST, probe || permit.probe());
+        counts.admitted(errand.retry());
         return new Stay.Admitted(desk, request, visit, permit, errand, queuedNanos);
+    }
+
+    private Stay refuse(Trouble trouble, Request request, Visit visit) {
+        counts.refused(trouble);
+        return new Stay.Refused(trouble, desk.unanswered(request, visit, 1));
     }
 
     /** The value of {@link Fields#RETRY_SHARE} for a reply. */

@@ -16,13 +16,20 @@ public final class Route {
     private final Clock clock;
     private final PeerLimit limit;
     private final Gate gate;
+    private final Counts counts;
 
     /** The name appears in the messages of refusals. */
     public Route(String name, Clock clock) {
+        this(name, clock, Meters.NONE);
+    }
+
+    /** The name also tags its metrics. */
+    public Route(String name, Clock clock, Meters meters) {
         this.name = name;
         this.clock = clock;
         this.limit = new PeerLimit(clock);
         this.gate = new Gate(limit, clock);
+        this.counts = new Counts(meters, "client", name, gate);
     }
 
     /**
@@ -32,15 +39,20 @@ public final class Route {
      */
     public Trip leave(@Nullable Errand errand) throws UnansweredException {
         if (errand != null && errand.timeLeft().filter(Duration::isZero).isPresent()) {
-            throw new UnansweredException(Trouble.EXPIRED, name + " was not called: the deadline has passed", null);
+            throw refusal(Trouble.EXPIRED, "the deadline has passed");
         }
         Admission admission = gate.enter(Claim.ANONYMOUS, errand != null && errand.probe());
         if (admission instanceof Gate.Permit permit) {
+            counts.admitted(errand != null && errand.retry());
             return new Trip(errand, permit);
         }
         Trouble trouble = Trouble.of(admission);
-        String state = trouble == Trouble.OVERLOADED ? "overloaded" : "stalled";
-        throw new UnansweredException(trouble, name + " was not called: it is " + state, null);
+        throw refusal(trouble, trouble == Trouble.OVERLOADED ? "it is overloaded" : "it is stalled");
+    }
+
+    private UnansweredException refusal(Trouble trouble, String why) {
+        counts.refused(trouble);
+        return new UnansweredException(trouble, name + " was not called: " + why, null);
     }
 
     /** One call on the route. Report how it ends; only the first report counts. */
@@ -84,6 +96,11 @@ public final class Route {
                 }
                 permit.answered(queuedNanos);
             }
+        }
+
+        /** The call is a stream, whose length says nothing of load: it gives its place in the limit back now. */
+        public void leaveTheLimit() {
+            permit.shed();
         }
 
         /** The call timed out, was cancelled or lost its connection. */

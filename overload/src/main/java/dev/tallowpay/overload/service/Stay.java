@@ -57,6 +57,11 @@ public sealed interface Stay {
             return hint;
         }
 
+        /** The call is a stream, whose length says nothing of load: it gives its place in the limit back now. */
+        public void leaveTheLimit() {
+            permit.shed();
+        }
+
         /** The caller left, or the time ran out, while the handler was still at work. */
         public void abandoned() {
             permit.failed();

@@ -1,9 +1,10 @@
 package dev.tallowpay.adapters.grpc;
 
-import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Door;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.WakefulClock;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -15,14 +16,16 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Puts a {@link Door} before each unary method. */
+/** Puts a {@link Door} before each method. */
 final class DoorInterceptor implements ServerInterceptor {
     private final Position position;
+    private final Meters meters;
 
     /** Calls to unknown methods never reach an interceptor, which bounds this. */
     private final Map<String, Door> doors = new ConcurrentHashMap<>();
 
-    DoorInterceptor(Position position) {
+    DoorInterceptor(Position position, Meters meters) {
+        this.meters = meters;
         this.position = position;
     }
 
@@ -30,9 +33,7 @@ final class DoorInterceptor implements ServerInterceptor {
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         MethodDescriptor<Q, A> method = call.getMethodDescriptor();
-        if (method.getType() != MethodDescriptor.MethodType.UNARY) {
-            return next.startCall(call, headers);
-        }
+
         QueueTimer timer = QueueTimer.CURRENT.get();
         Request request;
         try {
@@ -41,9 +42,9 @@ final class DoorInterceptor implements ServerInterceptor {
             call.close(Status.INVALID_ARGUMENT.withDescription(malformed.getMessage()), new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        Door door = doors.computeIfAbsent(method.getFullMethodName(), name -> new Door(position, Clock.SYSTEM));
-        var guarded = new GuardedServerCall<>(call, door, request, timer);
-        return guarded.listen(next.startCall(guarded, headers));
+        Door door = doors.computeIfAbsent(
+                method.getFullMethodName(), name -> new Door(position, WakefulClock.SHARED, meters, name));
+        return new GuardedServerCall<>(call, door, request, timer).start(next, headers);
     }
 
     private static Request read(Metadata headers, long arrivedAt) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.adapters.grpc;
 
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
 import io.grpc.Context;
 import io.grpc.ManagedChannelBuilder;
@@ -14,7 +15,7 @@ import io.grpc.ServerBuilder;
  * GrpcGuard.server(ServerBuilder.forPort(9090), Position.EDGE).addService(new Orders(stock)).build().start();
  * }</pre>
  *
- * <p>Each unary method is guarded apart from the others. Streams pass untouched.
+ * <p>Each method is guarded apart from the others. A stream is judged as it opens, and takes no part in the limit.
  */
 public final class GrpcGuard {
     /** Follows a handler wherever it takes its gRPC context. */
@@ -24,7 +25,12 @@ public final class GrpcGuard {
 
     /** Refuses calls that are late, stale, over the limit or over the retry budget, before their handlers start. */
     public static <B extends ServerBuilder<?>> B server(B builder, Position position) {
-        builder.addStreamTracerFactory(QueueTimer.FACTORY).intercept(new DoorInterceptor(position));
+        return server(builder, position, Meters.NONE);
+    }
+
+    /** As {@link #server(ServerBuilder, Position)}, and exports metrics for each method. */
+    public static <B extends ServerBuilder<?>> B server(B builder, Position position, Meters meters) {
+        builder.addStreamTracerFactory(QueueTimer.FACTORY).intercept(new DoorInterceptor(position, meters));
         return builder;
     }
 
@@ -33,7 +39,12 @@ public final class GrpcGuard {
      * hedging, transparent retries included, so it is for services and not for the devices that call the edge.
      */
     public static <B extends ManagedChannelBuilder<?>> B channel(B builder) {
-        builder.disableRetry().intercept(new RouteInterceptor());
+        return channel(builder, Meters.NONE);
+    }
+
+    /** As {@link #channel(ManagedChannelBuilder)}, and exports metrics for each method. */
+    public static <B extends ManagedChannelBuilder<?>> B channel(B builder, Meters meters) {
+        builder.disableRetry().intercept(new RouteInterceptor(meters));
         return builder;
     }
 }

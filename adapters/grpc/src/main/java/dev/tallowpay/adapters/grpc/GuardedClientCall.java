@@ -11,13 +11,15 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
-/** One unary call on a {@link Route}. */
+/** One call on a {@link Route}. */
 final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
     private final Route route;
     private final @Nullable Errand errand;
+    private final boolean stream;
     private volatile ClientCall<Q, A> call;
 
-    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand) {
+    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand, boolean stream) {
+        this.stream = stream;
         this.call = call;
         this.route = route;
         this.errand = errand;
@@ -38,6 +40,9 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
             Status status = Wire.status(refusal.trouble());
             listener.onClose(status.withDescription(refusal.getMessage()).withCause(refusal), new Metadata());
             return;
+        }
+        if (stream) {
+            trip.leaveTheLimit();
         }
         trip.mark((name, value) -> Wire.set(headers, name, value));
         try {

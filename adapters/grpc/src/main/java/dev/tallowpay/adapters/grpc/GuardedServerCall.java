@@ -12,12 +12,19 @@ import io.grpc.Context;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** One unary call at a {@link Door}. It is judged when its message is complete, the moment before its handler. */
+/**
+ * One call at a {@link Door}. It is judged the moment before its handler starts: when its one message is complete,
+ * or as it opens if the client sends a stream.
+ */
 final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardingServerCall<Q, A> {
     /** A negative pushback forbids a retry. */
     private static final String DO_NOT_RETRY = "-1";
@@ -36,12 +43,33 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         this.timer = timer;
     }
 
-    Listener<Q> listen(Listener<Q> handler) {
+    Listener<Q> start(ServerCallHandler<Q, A> next, Metadata headers) {
+        if (getMethodDescriptor().getType().clientSendsOneMessage()) {
+            return listen(next.startCall(this, headers));
+        }
+        AtomicReference<Listener<Q>> listener = new AtomicReference<>(listen(new Listener<>() {}));
+        if (enter()) {
+            onErrand(() -> listener.set(listen(next.startCall(this, headers))));
+        }
+        return Objects.requireNonNull(listener.get());
+    }
+
+    private Listener<Q> listen(Listener<Q> handler) {
         return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(handler) {
             @Override
+            public void onMessage(Q message) {
+                onErrand(() -> super.onMessage(message));
+            }
+
+            @Override
+            public void onReady() {
+                onErrand(super::onReady);
+            }
+
+            @Override
             public void onHalfClose() {
-                if (!closed && !isCancelled()) {
-                    enter(handler);
+                if (stay != null || (!closed && !isCancelled() && enter())) {
+                    onErrand(super::onHalfClose);
                 }
             }
 
@@ -77,25 +105,39 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         }
     }
 
-    private void enter(Listener<Q> handler) {
+    /** Returns whether the handler may start. If not, the call has been refused. */
+    private boolean enter() {
         Stay decision = door.enter(request, timer.queuedNanos(startedAt));
         if (decision instanceof Stay.Refused refused) {
+            closed = true;
             Status status = Wire.status(refused.trouble()).withDescription("refused before the handler started");
             refuse(status, refused.hint(), new Metadata());
         } else if (decision instanceof Stay.Admitted admitted) {
             stay = admitted;
-            Errand errand = admitted.errand();
-            try {
-                Context.current().withValue(GrpcGuard.ERRAND, errand).run(() -> errand.run(handler::onHalfClose));
-            } catch (RuntimeException thrown) {
-                // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
-                Trouble trouble = UnansweredException.troubleBehind(thrown);
-                if (trouble == null || closed) {
-                    admitted.answered();
-                    throw thrown;
-                }
-                close(Wire.status(trouble).withDescription("a dependency gave no answer"), new Metadata());
+            if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
+                admitted.leaveTheLimit();
             }
+        }
+        return stay != null;
+    }
+
+    private void onErrand(Runnable callback) {
+        Stay.Admitted admitted = stay;
+        if (admitted == null) {
+            callback.run();
+            return;
+        }
+        Errand errand = admitted.errand();
+        try {
+            Context.current().withValue(GrpcGuard.ERRAND, errand).run(() -> errand.run(callback));
+        } catch (RuntimeException thrown) {
+            // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
+            Trouble trouble = UnansweredException.troubleBehind(thrown);
+            if (trouble == null || closed) {
+                admitted.answered();
+                throw thrown;
+            }
+            close(Wire.status(trouble).withDescription("a dependency gave no answer"), new Metadata());
         }
     }
 

@@ -1,8 +1,9 @@
 package dev.tallowpay.adapters.grpc;
 
-import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Route;
+import dev.tallowpay.overload.service.WakefulClock;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -15,18 +16,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Puts each unary method of one channel on a {@link Route}. */
+/** Puts each method of one channel on a {@link Route}. */
 final class RouteInterceptor implements ClientInterceptor {
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final Meters meters;
+
+    RouteInterceptor(Meters meters) {
+        this.meters = meters;
+    }
 
     @Override
     public <Q, A> ClientCall<Q, A> interceptCall(MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
-        if (method.getType() != MethodDescriptor.MethodType.UNARY) {
-            return next.newCall(method, options);
-        }
-        Route route = routes.computeIfAbsent(method.getFullMethodName(), name -> new Route(name, Clock.SYSTEM));
+
+        Route route = routes.computeIfAbsent(
+                method.getFullMethodName(),
+                name -> new Route(next.authority() + "/" + name, WakefulClock.SHARED, meters));
         Errand errand = currentErrand();
-        return new GuardedClientCall<>(next.newCall(method, bounded(options, errand)), route, errand);
+        return new GuardedClientCall<>(
+                next.newCall(method, bounded(options, errand)),
+                route,
+                errand,
+                method.getType() != MethodDescriptor.MethodType.UNARY);
     }
 
     /** Work that has left its gRPC context, as {@code Context.fork} does, keeps the marks and the deadline. */

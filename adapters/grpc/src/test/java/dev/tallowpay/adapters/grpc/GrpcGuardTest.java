@@ -48,6 +48,10 @@ class GrpcGuardTest {
             .setFullMethodName("test/Ask")
             .build();
 
+    private static final MethodDescriptor<String, String> TALK = ASK.toBuilder()
+            .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+            .setFullMethodName("test/Talk")
+            .build();
     private static final Map<String, ?> RETRYING = Map.of(
             "methodConfig",
             List.of(Map.of(
@@ -150,9 +154,6 @@ class GrpcGuardTest {
         for (int i = 0; i < 8; i++) {
             ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         }
-        // The first gap may have been the caller's own pause, so it takes a second.
-        Thread.sleep(200);
-        ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         Thread.sleep(200);
 
         long refused = IntStream.range(0, 200)
@@ -161,6 +162,52 @@ class GrpcGuardTest {
                 .count();
 
         assertThat(refused).isGreaterThan(100);
+    }
+
+    @Test
+    void aStreamsHandlerWorksOnItsErrandAndPassesARefusalOn() throws IOException {
+        String last = serve(Position.INNER, (question, reply) -> {
+            if (handled.get() == 0) {
+                fail(question, reply);
+            } else {
+                answer(
+                        reply,
+                        "retry " + Objects.requireNonNull(Errand.current()).retry());
+            }
+        });
+        Channel edge = open(retrying(serve(Position.EDGE, relayTo(last))));
+
+        assertThat(ClientCalls.blockingUnaryCall(
+                        edge, TALK, CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS), "?"))
+                .isEqualTo("retry true");
+    }
+
+    @Test
+    void aStreamPastItsDeadlineIsNotOpened() throws IOException {
+        var headers = new Metadata();
+        Wire.set(headers, Fields.DEADLINE_MS, "0");
+        Channel channel = open(InProcessChannelBuilder.forName(serve(Position.INNER, this::fail))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers)));
+
+        assertThatThrownBy(() -> ClientCalls.blockingUnaryCall(channel, TALK, CallOptions.DEFAULT, "?"))
+                .hasMessageStartingWith("DEADLINE_EXCEEDED");
+        assertThat(handled).hasValue(0);
+    }
+
+    @Test
+    void quietStreamsAreNeitherAStallNorALoad() throws Exception {
+        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(
+                builder -> GrpcGuard.server(builder.directExecutor(), Position.INNER),
+                (question, reply) -> handled.incrementAndGet()))));
+        for (int i = 0; i < 1_200; i++) {
+            ClientCalls.futureUnaryCall(channel.newCall(TALK, CallOptions.DEFAULT), "?");
+            Thread.sleep(i % 400 == 0 ? 200 : 0);
+        }
+
+        while (handled.get() < 1_200) {
+            Thread.sleep(10);
+        }
+        assertThat(handled).hasValue(1_200);
     }
 
     @Test
@@ -218,11 +265,28 @@ class GrpcGuardTest {
         Server server = setUp.apply(InProcessServerBuilder.forName(name))
                 .addService(ServerServiceDefinition.builder("test")
                         .addMethod(ASK, ServerCalls.asyncUnaryCall(handler))
+                        .addMethod(TALK, ServerCalls.asyncBidiStreamingCall(reply -> eachMessage(handler, reply)))
                         .build())
                 .build()
                 .start();
         cleanUp.add(server::shutdownNow);
         return name;
+    }
+
+    private static StreamObserver<String> eachMessage(
+            ServerCalls.UnaryMethod<String, String> handler, StreamObserver<String> reply) {
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(String message) {
+                handler.invoke(message, reply);
+            }
+
+            @Override
+            public void onError(Throwable cause) {}
+
+            @Override
+            public void onCompleted() {}
+        };
     }
 
     private static final class Text implements MethodDescriptor.Marshaller<String> {

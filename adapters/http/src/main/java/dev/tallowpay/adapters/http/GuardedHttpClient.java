@@ -1,9 +1,10 @@
 package dev.tallowpay.adapters.http;
 
-import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.UnansweredException;
+import dev.tallowpay.overload.service.WakefulClock;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -40,8 +41,11 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
         }
     };
 
-    private GuardedHttpClient(HttpClient client) {
+    private final Meters meters;
+
+    private GuardedHttpClient(HttpClient client, Meters meters) {
         super(client);
+        this.meters = meters;
     }
 
     /**
@@ -59,12 +63,17 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
      * @throws IllegalStateException if nobody has decided about {@linkplain #turnOffHiddenRetries hidden retries}
      */
     public static HttpClient wrap(HttpClient client) {
+        return wrap(client, Meters.NONE);
+    }
+
+    /** As {@link #wrap(HttpClient)}, and exports metrics for each of the first 1,024 hosts. */
+    public static HttpClient wrap(HttpClient client, Meters meters) {
         if (System.getProperty(ATTEMPT_LIMIT) == null) {
             throw new IllegalStateException("The JDK resends some requests unseen. Call"
                     + " GuardedHttpClient.turnOffHiddenRetries() first thing in main, or, if this process needs"
                     + " redirects, accept those retries with -D" + ATTEMPT_LIMIT + "=5");
         }
-        return new GuardedHttpClient(client);
+        return new GuardedHttpClient(client, meters);
     }
 
     @Override
@@ -105,6 +114,7 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
 
     private synchronized Route routeTo(URI uri) {
         String host = uri.getPort() < 0 ? uri.getHost() : uri.getHost() + ":" + uri.getPort();
-        return routes.computeIfAbsent(host, name -> new Route(name, Clock.SYSTEM));
+        return routes.computeIfAbsent(
+                host, name -> new Route(name, WakefulClock.SHARED, routes.size() < MAX_HOSTS ? meters : Meters.NONE));
     }
 }

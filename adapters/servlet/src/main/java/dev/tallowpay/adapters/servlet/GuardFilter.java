@@ -4,11 +4,13 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import dev.tallowpay.overload.service.WakefulClock;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -44,7 +46,12 @@ public final class GuardFilter implements Filter {
     private final Door door;
 
     public GuardFilter(Position position) {
-        this.door = new Door(position, Clock.SYSTEM);
+        this(position, Meters.NONE, "");
+    }
+
+    /** Also exports metrics, tagged with the name. */
+    public GuardFilter(Position position, Meters meters, String name) {
+        this.door = new Door(position, WakefulClock.SHARED, meters, name);
     }
 
     @Override

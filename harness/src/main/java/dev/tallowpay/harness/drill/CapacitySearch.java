@@ -21,6 +21,11 @@ final class CapacitySearch {
     private static final int RETREATS_OF_ONE_LENGTH = 8;
     private static final int TRIES = 2;
     private static final double KEEPING_UP_SHARE = 0.8;
+    private static final double CARRIED_SHARE = 0.99;
+
+    /** If not even this share of what is carried is held in four tries, latency is the limit, and is sought instead. */
+    private static final double WITHIN_REACH = 0.6;
+
     private static final Duration WARM_UP = Duration.ofSeconds(12);
     private static final Duration STEP = Duration.ofSeconds(1);
 
@@ -38,7 +43,11 @@ final class CapacitySearch {
     /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
     Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
         double carried = trials.run(climb(), WARM_UP, false).goodputPerS();
-        double rate = heldBriefly(Math.max(LOWEST_RATE, carried));
+        // One hiccup spoils a short trial's p99, so the search starts from where requests begin to be refused.
+        double rate = limit(Math.max(LOWEST_RATE, carried), trial -> trial.goodShare() >= CARRIED_SHARE);
+        if (!passes(WITHIN_REACH * rate, 2 * TRIES, Trial::held)) {
+            rate = limit(WITHIN_REACH * rate, Trial::held);
+        }
         for (int misses = 0; rate >= LOWEST_RATE; misses++) {
             Trial trial = trials.run(rate, confirmation, true);
             if (trial.held()) {
@@ -53,19 +62,18 @@ final class CapacitySearch {
     /** Cold nodes are slow at any rate, so the climb, which warms them, looks only at whether they keep up. */
     private double climb() throws IOException, InterruptedException {
         double rate = FIRST_RATE;
-        while (rate < HIGHEST_RATE && passes(rate, trial -> trial.goodShare() >= KEEPING_UP_SHARE)) {
+        while (rate < HIGHEST_RATE && passes(rate, TRIES, trial -> trial.goodShare() >= KEEPING_UP_SHARE)) {
             rate *= CLIMB;
         }
-        return rate / CLIMB;
+        return rate / Math.sqrt(CLIMB);
     }
 
-    /** The middle of a narrow bracket, which is sought from a guess outwards in strides that grow. */
-    private double heldBriefly(double guess) throws IOException, InterruptedException {
-        boolean upwards = passes(guess, Trial::held);
+    /** Where short trials stop passing: the middle of a narrow bracket, sought from a guess outwards in strides that grow. */
+    private double limit(double guess, Predicate<Trial> test) throws IOException, InterruptedException {
+        boolean upwards = passes(guess, TRIES, test);
         double near = guess;
         double far = upwards ? guess * BRACKET : guess / BRACKET;
-        for (double stride = BRACKET;
-                far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, Trial::held) == upwards; ) {
+        for (double stride = BRACKET; far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, TRIES, test) == upwards; ) {
             stride = Math.min(CLIMB, stride * stride);
             near = far;
             far = upwards ? far * stride : far / stride;
@@ -73,7 +81,7 @@ final class CapacitySearch {
         // The slack keeps rounding from splitting a bracket that is just narrow enough.
         while (Math.max(near / far, far / near) > BRACKET + 1e-9) {
             double middle = Math.sqrt(near * far);
-            if (passes(middle, Trial::held) == upwards) {
+            if (passes(middle, TRIES, test) == upwards) {
                 near = middle;
             } else {
                 far = middle;
@@ -82,8 +90,8 @@ final class CapacitySearch {
         return Math.sqrt(near * far);
     }
 
-    private boolean passes(double perSecond, Predicate<Trial> test) throws IOException, InterruptedException {
-        for (int i = 0; i < TRIES; i++) {
+    private boolean passes(double perSecond, int tries, Predicate<Trial> test) throws IOException, InterruptedException {
+        for (int i = 0; i < tries; i++) {
             if (test.test(trials.run(perSecond, STEP, false))) {
                 return true;
             }

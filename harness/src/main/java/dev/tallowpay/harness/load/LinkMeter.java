@@ -122,6 +122,10 @@ final class LinkMeter implements AutoCloseable {
         boolean look() {
             long before = System.nanoTime();
             SocketProbe.Bytes bytes = ends == null ? null : probe.serverEnd(ends.server(), ends.client());
+            if (bytes == null && !closed) {
+                // A lookup can also miss a connection that is just being established.
+                return true;
+            }
             while (!sent.isEmpty() && (bytes == null || sent.element().bytes() <= bytes.received())) {
                 long sentAt = sent.remove().at();
                 if (lookedAt > sentAt) {

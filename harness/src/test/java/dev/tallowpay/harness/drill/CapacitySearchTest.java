@@ -55,6 +55,19 @@ class CapacitySearchTest {
     }
 
     @Test
+    void slowShortTrialsDoNotCapTheSearch() throws Exception {
+        Optional<Trial> best = find((rate, length, _) -> new Trial(
+                rate,
+                rate,
+                rate <= 60_000 ? 1 : 0.5,
+                2,
+                rate <= (length.equals(HOLD) ? 55_000 : 40_000) ? 10 : 90,
+                false));
+
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(0.94 * 55_000, 55_000.0);
+    }
+
+    @Test
     void aTrialInWhichTheGeneratorLaggedProvesNothing() throws Exception {
         assertThat(find((rate, _, _) -> trial(rate, true, rate > 9_000))
                         .orElseThrow()

@@ -73,7 +73,8 @@ final class CapacitySearch {
         boolean upwards = passes(guess, TRIES, test);
         double near = guess;
         double far = upwards ? guess * BRACKET : guess / BRACKET;
-        for (double stride = BRACKET; far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, TRIES, test) == upwards; ) {
+        for (double stride = BRACKET;
+                far >= LOWEST_RATE && far < HIGHEST_RATE && passes(far, TRIES, test) == upwards; ) {
             stride = Math.min(CLIMB, stride * stride);
             near = far;
             far = upwards ? far * stride : far / stride;
@@ -90,7 +91,8 @@ final class CapacitySearch {
         return Math.sqrt(near * far);
     }
 
-    private boolean passes(double perSecond, int tries, Predicate<Trial> test) throws IOException, InterruptedException {
+    private boolean passes(double perSecond, int tries, Predicate<Trial> test)
+            throws IOException, InterruptedException {
         for (int i = 0; i < tries; i++) {
             if (test.test(trials.run(perSecond, STEP, false))) {
                 return true;

@@ -32,6 +32,17 @@ class BurstGuardTest {
         assertThat(displaced()).isZero();
     }
 
+    @Test
+    void aQueueThatStandsForAWhileDisplacesNoMoreThanItsLength() {
+        steady(5, MILLI);
+        for (int millis = 1; millis <= 800; millis++) {
+            time.runUntil(5 + millis / 1e3);
+            guard.observe(41 * MILLI);
+        }
+        // 25 ms beyond the slack are 15% of a second's retries.
+        assertThat(displaced()).isBetween(140L, 160L);
+    }
+
     private void steady(int seconds, long waitNanos) {
         for (int millis = 1; millis <= seconds * 1000; millis++) {
             time.runUntil(millis / 1e3);

@@ -158,11 +158,17 @@ final class Attempts<T> {
         next(again, problem);
     }
 
+    private void greet(Problem problem) {
+        gateways.askForRoom(intention.gateway())
+                .thenAccept(welcome -> step(
+                        () -> next(intention.greeted(welcome, System.nanoTime(), gateways.random.get()), problem)));
+    }
+
     private void next(boolean again, Problem problem) {
         if (again) {
             long wait = intention.dueAt() - System.nanoTime();
             CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, gateways.threads)
-                    .execute(() -> step(this::send));
+                    .execute(() -> step(intention.greetsFirst() ? () -> greet(problem) : this::send));
         } else {
             result.complete(Result.failed(intention.outcome(), problem));
         }

@@ -90,12 +90,19 @@ final class Gateways {
         return done;
     }
 
+    /** Each call asks for itself, since the gateway keeps one place for each question. */
+    CompletableFuture<Welcome> askForRoom(int gateway) {
+        URI url = settings.gateways().get(gateway);
+        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true), threads);
+    }
+
     /** Calls that fall silent together share one check of each gateway. */
     synchronized CompletableFuture<Boolean> replies(int gateway) {
         CompletableFuture<Boolean> check = checks.get(gateway);
         if (check == null || check.isDone()) {
             URI url = settings.gateways().get(gateway);
-            check = CompletableFuture.supplyAsync(() -> Greeting.returned(url, http.sslContext()), threads)
+            check = CompletableFuture.supplyAsync(
+                            () -> Greeting.send(url, http.sslContext(), false) != Welcome.NONE, threads)
                     .completeOnTimeout(false, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
             checks.put(gateway, check);
         }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transport sends an attempt to {@link #gateway} at {@link #dueAt}, and reports its end with {@link
  * #answered}, {@link #silent} or {@link #unreachable}. Each of them says whether another attempt is due;
- * if not, {@link #outcome} is the result. Not thread-safe.
+ * if not, {@link #outcome} is the result. While {@link #greetsFirst} says so, what is due is a greeting, whose end it reports with
+ * {@link #greeted}. Not thread-safe.
  */
 public final class Intention {
     /** The {@code code} of a problem that is reported with {@link #expiredUnread}. */
@@ -30,6 +31,11 @@ public final class Intention {
     private int failedConnects;
     private long dueAt;
     private @Nullable String ticket;
+    private boolean greetsFirst;
+
+    /** When to send if the greeting cannot tell whether there is room: the same draw, on the span that needs no asking. */
+    private long unaskedAt;
+
     private Outcome outcome = Outcome.REFUSED;
 
     /**
@@ -123,8 +129,39 @@ public final class Intention {
 
     private boolean comeBackUnbooked(Survey survey, long notBeforeNanos, long now, RandomGenerator random) {
         gateway = survey.refuge() >= 0 ? survey.refuge() : anotherGateway(random);
-        long from = now + notBeforeNanos;
-        return again(RetryPlan.afterSilence(survey.spanShare(), giveUpAt - from, random), null, from);
+        number++;
+        return greetLater(survey.spanShare(), now + notBeforeNanos, random);
+    }
+
+    /** Whether the device has met silence, and must ask {@link #gateway} for room before it sends again. */
+    public boolean greetsFirst() {
+        return greetsFirst;
+    }
+
+    /**
+     * The greeting has ended. It was no attempt.
+     *
+     * @return whether an attempt or another greeting is due
+     */
+    public boolean greeted(Welcome welcome, long now, RandomGenerator random) {
+        if (welcome == Welcome.NO_ROOM || welcome == Welcome.NONE) {
+            gateway = anotherGateway(random);
+            return greetLater(1, now, random);
+        }
+        greetsFirst = false;
+        dueAt = welcome == Welcome.ROOM || unaskedAt - now < 0 ? now : unaskedAt;
+        return giveUpAt - dueAt > 0;
+    }
+
+    private boolean greetLater(double silentShare, long now, RandomGenerator random) {
+        double asking = RetryPlan.askingSpanShare(giveUpAt - now);
+        OptionalLong wait = RetryPlan.afterSilence(silentShare * asking, giveUpAt - now, random);
+        greetsFirst = true;
+        ticket = null;
+        failedConnects = 0;
+        dueAt = now + wait.orElse(0);
+        unaskedAt = now + (long) (wait.orElse(0) / Math.min(1, asking));
+        return wait.isPresent();
     }
 
     /**
@@ -162,7 +199,8 @@ public final class Intention {
 
     /** Every device is locked out, and they must not all be at the door when it opens. Gateways count their return as a retry. */
     private boolean lockedOut(long now, RandomGenerator random) {
-        return again(RetryPlan.afterSilence(giveUpAt - now, random), null, now);
+        number++;
+        return greetLater(1, now, random);
     }
 
     /** Chooses the gateways to check once this attempt's answer is {@link Survey#OVERDUE_NANOS overdue}. */

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  */
 public final class Survey {
     /** The device did not look, and has to assume that every gateway is silent. */
-    public static final Survey NONE = new Survey(1, new int[0]);
+    public static final Survey NONE = new Survey(new int[0]);
 
     /** How long after sending an attempt to start the checks. */
     public static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -19,29 +19,22 @@ public final class Survey {
     /** A reply that takes longer may come from a gateway that was silent too, and has just woken. */
     public static final long REPLY_WITHIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final int MAX_WITNESSES = 4;
+    private static final int MAX_WITNESSES = 3;
 
-    /** Brings the callers of one gateway in a large fleet back within the usual patience. */
-    private static final double LEAST_SPAN_SHARE = 0.095;
-
-    private final int gateways;
     private final int[] witnesses;
     private int replies;
     private int refuge = -1;
 
-    private Survey(int gateways, int[] witnesses) {
-        this.gateways = gateways;
+    private Survey(int[] witnesses) {
         this.witnesses = witnesses;
     }
 
     static Survey of(int gateways, int suspect, RandomGenerator random) {
-        return new Survey(
-                gateways,
-                random.ints(0, gateways)
-                        .filter(gateway -> gateway != suspect)
-                        .distinct()
-                        .limit(Math.min(MAX_WITNESSES, gateways - 1))
-                        .toArray());
+        return new Survey(random.ints(0, gateways)
+                .filter(gateway -> gateway != suspect)
+                .distinct()
+                .limit(Math.min(MAX_WITNESSES, gateways - 1))
+                .toArray());
     }
 
     /** How many gateways to check. */
@@ -61,10 +54,9 @@ public final class Survey {
         refuge = refuge < 0 ? i : Math.min(refuge, i);
     }
 
-    /** The share of the full span over which to come back: that of the gateways which seem silent, the device's own included. */
+    /** The share of the gateways that seem silent, the device's own included. The fewer, the sooner their callers can all be back. */
     double spanShare() {
-        int silent = 1 + witnesses.length - replies;
-        return silent == 1 ? Math.max(LEAST_SPAN_SHARE, 1.0 / gateways) : silent / (1.0 + witnesses.length);
+        return (1.0 + witnesses.length - replies) / (1 + witnesses.length);
     }
 
     /** A gateway that replied, or -1. */

@@ -3,6 +3,7 @@ package dev.tallowpay.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,33 @@ class IntentionTest {
         assertThat(write.dueAt()).isGreaterThan(2 * SECOND);
         assertThat(write.number()).isEqualTo(2);
         assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void afterSilenceSendsOnlyWhenAGatewayHasRoom() {
+        write.silent(Survey.NONE, 2 * SECOND, random);
+        for (Welcome welcome : List.of(Welcome.NONE, Welcome.NO_ROOM)) {
+            assertThat(write.greeted(welcome, 3 * SECOND, random)).isTrue();
+            assertThat(write.greetsFirst()).isTrue();
+        }
+
+        assertThat(write.greeted(Welcome.ROOM, 4 * SECOND, random)).isTrue();
+
+        assertThat(write.greetsFirst()).isFalse();
+        assertThat(write.dueAt()).isEqualTo(4 * SECOND);
+        assertThat(write.number()).isEqualTo(2);
+    }
+
+    @Test
+    void fallsBackOnTheFullSpanWhereNothingSaysWhetherThereIsRoom() {
+        Intention hasty = new Intention(true, 4, 2, 0, 2 * SECOND, 25 * SECOND);
+        hasty.silent(Survey.NONE, 0, random);
+        long asksAt = hasty.dueAt();
+
+        hasty.greeted(Welcome.UNSAID, asksAt, random);
+
+        assertThat(hasty.greetsFirst()).isFalse();
+        assertThat(hasty.dueAt()).isBetween(3 * asksAt - 10, 3 * asksAt + 10);
     }
 
     @Test

@@ -7,11 +7,11 @@ import java.util.stream.IntStream;
 
 /**
  * Devices that run the real {@link Intention} while some gateways are silent for 10 s. Gateways that are not silent
- * answer everything at once, so the model shows what the devices do by themselves. {@link #main} prints a table.
+ * answer everything at once and always have room, so the model shows what the devices do by themselves. {@link #main} prints a table.
  */
 record SilenceModel(Design design, Fault fault, int gateways, int silent, int patienceSeconds, long seed) {
     enum Design {
-        /** Every device assumes that all gateways are silent. */
+        /** Every device assumes that all gateways are silent, and none is told whether there is room. */
         SPREAD,
         /** The survey starts when the attempt has timed out. */
         LATE_SURVEY,
@@ -81,6 +81,13 @@ record SilenceModel(Design design, Fault fault, int gateways, int silent, int pa
             }
             if (!intention.silent(survey, now, random)) {
                 return false;
+            }
+            while (intention.greetsFirst()) {
+                Welcome willing = design == Design.SPREAD ? Welcome.UNSAID : Welcome.ROOM;
+                Welcome welcome = hears(intention.gateway(), intention.dueAt()) ? willing : Welcome.NONE;
+                if (!intention.greeted(welcome, intention.dueAt(), random)) {
+                    return false;
+                }
             }
             retries[(int) (intention.dueAt() * STEPS_PER_SECOND / SECOND)]++;
         } while (!answered(intention, intention.dueAt()));

@@ -14,23 +14,20 @@ class SilenceTest {
     void howeverManyGatewaysAreSilentTheReturnFitsTheBound(Fault fault) {
         for (int gateways : new int[] {1, 2, 3, 6}) {
             for (int silent = 1; silent <= gateways; silent++) {
-                Figures figures = new SilenceModel(Design.SURVEY, fault, gateways, silent, 165, silent).run();
-                Figures usual = new SilenceModel(Design.SURVEY, fault, gateways, silent, 30, silent).run();
+                Figures figures = new SilenceModel(Design.SURVEY, fault, gateways, silent, 105, silent).run();
 
                 assertThat(figures.worstRatio())
                         .as("%d of %d", silent, gateways)
-                        .isLessThan(1.1);
+                        .isLessThan(1.15);
                 assertThat(figures.finished()).as("%d of %d", silent, gateways).isGreaterThan(0.99);
-                // A book that was full before the silence leaves this much.
-                assertThat(usual.worstRatio())
-                        .as("%d of %d within 30 s", silent, gateways)
-                        .isLessThan(1.045);
 
+                // Only a survey that finds no gateway well needs more patience than 90 s.
+                boolean surveyFindsOne = silent < Math.min(gateways, 4);
                 assertThat(new SilenceModel(Design.SURVEY, fault, gateways, silent, 90, silent)
                                 .run()
                                 .finished())
                         .as("%d of %d within 90 s", silent, gateways)
-                        .isGreaterThan(silent == 1 && gateways > 1 ? 0.99 : 0.5);
+                        .isGreaterThan(surveyFindsOne ? 0.99 : 0.85);
             }
         }
     }

@@ -153,7 +153,8 @@ class TallowpayClientTest {
 
             assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
             assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
-            assertThat(other.greetings).hasSize(1);
+            // Once for the survey, and once to ask for room.
+            assertThat(other.greetings).hasSize(2);
             assertThat(silent.requests).hasSize(1);
         }
     }

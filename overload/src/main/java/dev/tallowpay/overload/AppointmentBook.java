@@ -20,11 +20,6 @@ public final class AppointmentBook {
     /** The rest of each page is kept for callers who cannot wait for a later one, such as those refused a second time. */
     private static final double OPEN_PART = 0.96;
 
-    /** Callers who met silence come back faster after {@link RetryPlan#USUAL_PATIENCE}, and need the room. */
-    private static final double FAR_PART = 0.78;
-
-    private static final long NEAR_PAGES = RetryPlan.USUAL_PATIENCE.toNanos() / PAGE_NANOS;
-
     /** Its multiples spread evenly over [0, 1), however many of them are taken. */
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
@@ -98,9 +93,8 @@ public final class AppointmentBook {
 
         boolean findsRoom(double perPage, long endPage) {
             for (; page < endPage; page++) {
-                double room = part * perPage * (page - firstPage < NEAR_PAGES ? 1 : FAR_PART);
                 // Room for a third of a slot is a slot on every third page.
-                if (slots[(int) (page % PAGES)] + scatter(page) < room) {
+                if (slots[(int) (page % PAGES)] + scatter(page) < part * perPage) {
                     return true;
                 }
             }

@@ -6,7 +6,7 @@ public final class InnerBudget {
      * The edge has already held retries to the share. What reaches one node of many is a random
      * part of that, so it enforces the share with room for chance.
      */
-    private static final double CHANCE_MARGIN = 1.15;
+    private static final double CHANCE_MARGIN = 1.1;
 
     private final RetryBudget budget;
     private final BurstGuard bursts;

@@ -15,7 +15,9 @@ public final class Reception {
         REFUSED
     }
 
-    private static final long USUAL_PATIENCE_NANOS = RetryPlan.USUAL_PATIENCE.toNanos();
+    /** Assumed of a caller who does not say. */
+    private static final long USUAL_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LEAST_HINT_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
@@ -24,6 +26,7 @@ public final class Reception {
     private final IntentionSet unanswered;
     private final TicketOffice tickets;
     private final SurgeHold hold;
+    private final Vacancies vacancies;
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
@@ -33,17 +36,41 @@ public final class Reception {
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
         this.hold = hold;
+        this.vacancies = new Vacancies(clock);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
     /** Call it for every attempt, also for one that has expired. */
     public Visit recognise(Arrival attempt, RetryPath path) {
         Visit visit = kindOf(attempt);
+        if (attempt.patienceNanos() > 0) {
+            visit = countAgainstVacancies(attempt, visit);
+        }
         if (visit == Visit.FIRST) {
             path.accountOf(attempt).firstAttempt(hold.ownPart());
         } else if (visit == Visit.WALK_IN && attempt.number() > 1 && !unanswered.contains(attempt.intention())) {
             // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
             path.accountOf(attempt).unbookedReturn();
+        }
+        return visit;
+    }
+
+    /** Whether a caller who met silence may come now. If so, a place is kept for it. */
+    public boolean promiseRoom() {
+        return hold.hasRoom() && vacancies.promise();
+    }
+
+    /** Only callers who state their patience, as ours do, ask for room, and only their own kind earns it. */
+    private Visit countAgainstVacancies(Arrival attempt, Visit visit) {
+        if (attempt.number() <= 1) {
+            // A backlog earns nothing: its callers' seconds are over.
+            if (visit == Visit.FIRST && !stale(attempt)) {
+                vacancies.firstAttempt();
+            }
+        } else if (attempt.ticket() == null && vacancies.claim()) {
+            return Visit.BOOKED;
+        } else {
+            vacancies.retryUnasked();
         }
         return visit;
     }

@@ -8,8 +8,11 @@ package dev.tallowpay.overload;
  * the booked ones leave. Thread-safe.
  */
 public final class RetryBudget {
-    /** The most retries per first attempt that are admitted. The rest of the 20% absorbs chance and jitter. */
+    /** The most retries per first attempt that are booked. The rest of the 20% absorbs chance and jitter. */
     public static final double MAX_SHARE = 1.0 / 6;
+
+    /** Funding runs a little ahead of booking, so that chance alone does not turn a booked caller away. */
+    private static final double FUNDING_MARGIN = 1.05;
 
     private static final double MIN_SAVINGS = 3;
     private static final double SAVINGS_SECONDS = 0.003;
@@ -37,7 +40,7 @@ public final class RetryBudget {
     public synchronized void fund(double share) {
         long now = clock.nanos();
         firstAttempts.record(now);
-        balance += share;
+        balance += share * FUNDING_MARGIN;
         if (now - maxSavingsAt >= MAX_SAVINGS_AGE_NANOS) {
             maxSavings = Math.max(MIN_SAVINGS, firstAttempts.perSecond(now) * SAVINGS_SECONDS);
             maxSavingsAt = now;

@@ -11,17 +11,17 @@ import java.util.random.RandomGenerator;
  * <p>Each method returns the nanoseconds to wait, or nothing if the caller should give up.
  */
 public final class RetryPlan {
-    /** What is assumed of a caller who does not say how long it will wait. */
-    static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
+    /**
+     * Requests that got no answer at all return evenly over this span. Ten seconds of silence then come
+     * back as 13% extra traffic, which leaves room for chance under a bound of 20%.
+     */
+    public static final Duration SILENCE_SPAN = Duration.ofSeconds(75);
 
     /**
-     * Requests that got no answer at all return at a rate that would spread them over this span. Ten seconds of silence
-     * then add 3.5% to the traffic, which fits under the bound on top of a book that was full before the silence began.
+     * The HTTP/2 setting, from the range for experiments, with which a device that met silence asks a Tallowpay gateway for
+     * room. The gateway replies with the same setting: 1 if it has kept a place, and 0 if not.
      */
-    public static final Duration SILENCE_SPAN = Duration.ofSeconds(285);
-
-    /** Books are thinner beyond the usual patience, so there the rate can be this much higher. */
-    private static final int FAR_SPEED = 2;
+    public static final char ROOM_SETTING = 0xf7a1;
 
     /** How long past an attempt's deadline to listen for the answer, which may hold a ticket. */
     public static final Duration ANSWER_GRACE = Duration.ofMillis(250);
@@ -29,7 +29,21 @@ public final class RetryPlan {
     /** The least patience that an attempt needs to have a chance, and to outlast the link, where no server sees it age. */
     static final long LAST_CALL_NANOS = Duration.ofMillis(400).toNanos();
 
+    private static final long SHORTEST_ASKING_SPAN_NANOS =
+            Duration.ofSeconds(25).toNanos();
+    private static final long LONGEST_ASKING_SPAN_NANOS =
+            Duration.ofSeconds(100).toNanos();
+
     private RetryPlan() {}
+
+    /**
+     * What to scale {@link #SILENCE_SPAN} by for a device that will ask for room before it sends. The server then keeps the
+     * bound, so the span is just the device's patience, within limits that keep the questions few and the wait reasonable.
+     */
+    public static double askingSpanShare(long patienceNanos) {
+        long span = Math.min(LONGEST_ASKING_SPAN_NANOS, patienceNanos - LAST_CALL_NANOS);
+        return (double) Math.max(SHORTEST_ASKING_SPAN_NANOS, span) / SILENCE_SPAN.toNanos();
+    }
 
     /** After an answer with a hint. Without a ticket the budget has no room for this caller. */
     public static OptionalLong afterHint(boolean booked, long retryAfterNanos, long patienceNanos) {
@@ -48,9 +62,7 @@ public final class RetryPlan {
      * @param spanShare what to scale {@link #SILENCE_SPAN} by; above 0
      */
     public static OptionalLong afterSilence(double spanShare, long patienceNanos, RandomGenerator random) {
-        long drawn = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));
-        long near = Math.min(drawn, USUAL_PATIENCE.toNanos());
-        long wait = near + (drawn - near) / FAR_SPEED;
+        long wait = random.nextLong((long) (spanShare * SILENCE_SPAN.toNanos()));
         return wait + LAST_CALL_NANOS <= patienceNanos ? OptionalLong.of(wait) : OptionalLong.empty();
     }
 }

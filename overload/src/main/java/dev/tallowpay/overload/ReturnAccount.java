@@ -9,15 +9,6 @@ import org.jspecify.annotations.Nullable;
  * filled for the traffic that is usual, and only as far as the returns that no book holds leave room. Not thread-safe.
  */
 final class ReturnAccount {
-    /**
-     * The part of the retry share that is booked. The rest, and the bound's margin above it, is for callers who meet a
-     * silent server after the book has filled. See {@link RetryPlan#SILENCE_SPAN}.
-     */
-    private static final double BOOKED_PART = 0.93;
-
-    /** Booked and unbooked returns together, for each first attempt. The rest of the 20% absorbs chance. */
-    private static final double MOST_RETURNS = 0.17;
-
     private final Clock clock;
     private final UsualRate usual = new UsualRate();
     private final RateMeter firsts;
@@ -37,7 +28,7 @@ final class ReturnAccount {
         firsts.record(now);
     }
 
-    /** Counts a caller who chose its own time, or whose book was lost with a server. More will follow at that rate. */
+    /** Counts a caller whose book was lost with a server, or who came back without asking. More will follow at that rate. */
     void unbookedReturn() {
         unbooked.record(clock.nanos());
     }
@@ -47,9 +38,8 @@ final class ReturnAccount {
         if (book == null) {
             book = new AppointmentBook(clock, new SplittableRandom(intention ^ now));
         }
-        double room = MOST_RETURNS - unbooked.perSecond(now) / Math.max(leastRate, firsts.perSecond(now));
-        return book.book(
-                Math.min(BOOKED_PART * share, room) * Math.max(leastRate, usual.perSecond(now)), patienceNanos);
+        double room = RetryBudget.MAX_SHARE - unbooked.perSecond(now) / Math.max(leastRate, firsts.perSecond(now));
+        return book.book(Math.min(share, room) * Math.max(leastRate, usual.perSecond(now)), patienceNanos);
     }
 
     void leftUnanswered() {

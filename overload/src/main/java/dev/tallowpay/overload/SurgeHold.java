@@ -61,7 +61,12 @@ public final class SurgeHold {
     enum Rank {
         MARKED_FIRST,
         UNMARKED_FIRST,
-        RETRY
+        RETRY;
+
+        /** Of the allowance's depth, for those who rank higher. */
+        double keptPart() {
+            return ordinal() / 3.0;
+        }
     }
 
     /**
@@ -151,7 +156,13 @@ public final class SurgeHold {
     /** Says whether to pass a call on, and counts it if so. */
     boolean admits(Rank rank) {
         long now = clock.nanos();
-        return !holding(now) || allowance.tryTake(now, (double) rank.ordinal() / Rank.values().length);
+        return !holding(now) || allowance.tryTake(now, rank.keptPart());
+    }
+
+    /** Whether a retry would be passed on just now. */
+    boolean hasRoom() {
+        long now = clock.nanos();
+        return !holding(now) || allowance.has(now, Rank.RETRY.keptPart());
     }
 
     /** How much of the traffic is this server's own, and will not leave when a silent one is back. */

@@ -27,8 +27,12 @@ public final class Trickle {
     }
 
     boolean dry(long now) {
+        return !has(now, 0);
+    }
+
+    boolean has(long now, double keptPart) {
         fill(now);
-        return tokens < 1;
+        return tokens >= 1 + keptPart * depth;
     }
 
     public boolean tryTake(long now) {
@@ -37,8 +41,7 @@ public final class Trickle {
 
     /** Leaves a part of the depth to others. */
     boolean tryTake(long now, double keptPart) {
-        fill(now);
-        if (tokens < 1 + keptPart * depth) {
+        if (!has(now, keptPart)) {
             return false;
         }
         tokens--;

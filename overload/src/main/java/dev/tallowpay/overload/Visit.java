@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Visit {
     /** Nothing suggests that the intention has been sent before. */
     FIRST,
-    /** A retry with a good ticket. */
+    /** A retry with a good ticket, or one for which a place was kept when it asked. */
     BOOKED,
     /** Any other retry, whether it says so or was recognised. */
     WALK_IN;

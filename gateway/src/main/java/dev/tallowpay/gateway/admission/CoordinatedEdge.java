@@ -69,6 +69,13 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
+    public boolean promiseRoom() {
+        boolean room = reception.promiseRoom();
+        metrics.greeted(room);
+        return room;
+    }
+
+    @Override
     public boolean turnAway(Head head, Consumer<Verdict> done) {
         long now = loop.nanos();
         boolean late = head.workDeadline().expiredAt(now) || staleWork.wouldDrop(now - head.arrivedAt());

@@ -10,6 +10,11 @@ public interface Edge {
     /** Runs on the loop, and calls {@code done} exactly once, before the attempt's deadline. */
     void submit(Attempt attempt, Consumer<Verdict> done);
 
+    /** Whether a device that met silence may come back now. It asks below HTTP, and sends nothing if not. */
+    default boolean promiseRoom() {
+        return true;
+    }
+
     /**
      * Asked before anything else of an attempt whose caller marks its retries, and so need not be remembered.
      *

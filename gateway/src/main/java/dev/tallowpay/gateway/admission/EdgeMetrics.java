@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class EdgeMetrics {
     private final CounterDataPoint[][] attempts = new CounterDataPoint[Flow.values().length][Visit.values().length];
     private final Counter unanswered;
+    private final Counter greetings;
     private final @Nullable CounterDataPoint[][] refusals =
             new CounterDataPoint[Flow.values().length][Cause.values().length];
     private final CounterDataPoint[] booked = new CounterDataPoint[Flow.values().length];
     private final GaugeTable<RetryPath> paths;
 
     EdgeMetrics(PrometheusRegistry registry) {
-
         Counter arrivals = Counters.register(
                 registry,
                 "tallowpay_edge_attempts_total",
@@ -49,6 +49,11 @@ final class EdgeMetrics {
                 booked[flow.ordinal()] = tickets.labelValues(flow.label());
             }
         }
+        greetings = Counters.register(
+                registry,
+                "tallowpay_edge_greetings_total",
+                "Devices that asked for room to come back after silence.",
+                "room");
         paths = new GaugeTable<>(registry, "flow", "shard");
         paths.gauge(
                 "tallowpay_edge_retry_share_ratio",
@@ -62,6 +67,10 @@ final class EdgeMetrics {
 
     void arrived(Flow flow, Visit visit) {
         attempts[flow.ordinal()][visit.ordinal()].inc();
+    }
+
+    void greeted(boolean room) {
+        greetings.labelValues(room ? "yes" : "no").inc();
     }
 
     void ended(Flow flow, Verdict verdict) {

@@ -44,6 +44,11 @@ public final class Api implements RequestHandler {
     }
 
     @Override
+    public boolean promiseRoom() {
+        return edge.promiseRoom();
+    }
+
+    @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
         Target target = Target.match(request.target().toString());
         Exchange exchange = new Exchange(target == null ? null : target.route(), respond);

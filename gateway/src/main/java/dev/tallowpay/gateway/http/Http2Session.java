@@ -7,6 +7,7 @@ import dev.tallowpay.gateway.http.Inbound.Defect;
 import dev.tallowpay.gateway.http2.FrameReader;
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
+import dev.tallowpay.overload.RetryPlan;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -277,6 +278,12 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void onSettings(Http2Settings settings) {
         apply(settings);
+        if (settings.containsKey(RetryPlan.ROOM_SETTING)) {
+            boolean room = connection.all().handler().promiseRoom();
+            Http2Settings answer = new Http2Settings();
+            answer.put(RetryPlan.ROOM_SETTING, Long.valueOf(room ? 1 : 0));
+            Frames.settings(output().frames(), answer);
+        }
         Frames.settingsAck(output().frames());
     }
 

@@ -7,4 +7,9 @@ import java.util.function.Consumer;
 public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
     void handle(Inbound request, Consumer<Outbound> respond);
+
+    /** The answer to {@link dev.tallowpay.overload.RetryPlan#ROOM_SETTING}. */
+    default boolean promiseRoom() {
+        return true;
+    }
 }

@@ -9,6 +9,7 @@ import dev.tallowpay.gateway.admission.Simulation.Load;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,11 +43,29 @@ class AmplificationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"STALL,DROP", "DROP,STALL", "STALL,CRASH", "CRASH,STALL", "STALL,FREEZE"})
-    void holdsWhenOneFaultOfTenSecondsFollowsAnother(Kind first, Kind second) {
+    @CsvSource({
+        "STALL,DROP,30",
+        "DROP,STALL,30",
+        "STALL,CRASH,30",
+        "CRASH,STALL,30",
+        "STALL,FREEZE,30",
+        "STALL,DROP,90",
+        "DROP,STALL,90"
+    })
+    void holdsWhenOneFaultOfTenSecondsFollowsAnother(Kind first, Kind second, int patienceS) {
         withinBound(
-                new Load(2, 8000, 30, 0),
+                new Load(2, 8000, patienceS, 0),
                 List.of(new Mishap(first, 2, CALM_S, CALM_S + 10), new Mishap(second, 2, CALM_S + 10, CALM_S + 20)),
+                1);
+    }
+
+    @Test
+    void holdsWhenALongSilenceFallsOnAFullBook() {
+        withinBound(
+                OURS,
+                List.of(
+                        new Mishap(Kind.STALL, 2, CALM_S, CALM_S + 4),
+                        new Mishap(Kind.DROP, 2, CALM_S + 4, CALM_S + 34)),
                 1);
     }
 
@@ -54,9 +73,11 @@ class AmplificationTest {
     @CsvSource({
         "STALL,  2,  2,  4, 30, 0,   0.999",
         "STALL,  2,  2,  4, 30, 0.5, 0.999",
-        "STALL,  2,  2, 10, 30, 0,   0.44",
+        "STALL,  2,  2, 10, 30, 0,   0.47",
         "STALL,  2,  2, 10, 90, 0,   0.999",
-        "FREEZE, 2,  2,  4, 30, 0,   0.5",
+        "FREEZE, 2,  2,  4, 30, 0,   0.75",
+        "RESET,  2,  2,  4, 30, 0,   0.75",
+        "FREEZE, 2,  2, 10, 90, 0,   0.99",
         "FREEZE, 2,  1, 10, 90, 0,   0.999",
         "FREEZE, 12, 1, 10, 30, 0,   0.999",
         "DELAY,  2,  2, 10, 30, 0,   0.999"

@@ -97,6 +97,10 @@ final class EdgeBench {
         gateways.get(gateway).run(() -> edges.get(gateway).submit(attempt, done));
     }
 
+    boolean promiseRoom(int gateway) {
+        return edges.get(gateway).promiseRoom();
+    }
+
     /** Sends an unmarked request that has no key. */
     void ask(Request request, long intention, Consumer<Verdict> done) {
         edges.getFirst()

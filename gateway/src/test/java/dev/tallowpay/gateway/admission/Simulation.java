@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.tallowpay.client.Intention;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Survey;
+import dev.tallowpay.client.Welcome;
 import dev.tallowpay.gateway.admission.Mishap.Kind;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Trickle;
@@ -39,8 +40,9 @@ final class Simulation {
      * @param behindGateways the worst window of all calls that the gateways passed on
      * @param finished of our client's calls that began during a fault, the share that was applied
      * @param meanWaitS how long those took
+     * @param greetings the worst window of questions for room, answered or not
      */
-    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS) {}
+    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS, double greetings) {}
 
     /** Faults start no sooner. */
     static final int CALM_S = 10;
@@ -48,6 +50,7 @@ final class Simulation {
     private static final long MILLI = SECOND / 1000;
     private static final long BUDGET = 2 * SECOND;
     private static final long STALL_NOTICED = 150 * MILLI;
+    private static final long GREETING_TAKES = 100 * MILLI;
     private static final long[] TCP_SENDS = {0, 200 * MILLI, 600 * MILLI, 1400 * MILLI};
     private static final int FOREIGN_RETRIES = 4;
     private static final int STEPS_PER_S = 10;
@@ -63,6 +66,7 @@ final class Simulation {
     private final int[] ourOrganic;
     private final int[] ourAttempts;
     private final int[] passedOn;
+    private final int[] greetings;
     private int hit;
     private int finished;
     private long waited;
@@ -79,6 +83,7 @@ final class Simulation {
         ourOrganic = new int[steps + 1];
         ourAttempts = new int[steps + 1];
         passedOn = new int[steps + 1];
+        greetings = new int[steps + 1];
     }
 
     Figures run() {
@@ -92,7 +97,8 @@ final class Simulation {
                 worstWindow(ourAttempts, ourOrganic, calmPerStep),
                 worstWindow(passedOn, organic, 0),
                 (double) finished / hit,
-                (double) waited / finished / SECOND);
+                (double) waited / finished / SECOND,
+                worstWindow(greetings, ourOrganic, calmPerStep));
     }
 
     private void schedule(Mishap mishap) {
@@ -216,6 +222,10 @@ final class Simulation {
 
         void send() {
             long now = bench.nanos();
+            if (intention.greetsFirst()) {
+                greet(intention.gateway());
+                return;
+            }
             if (refusesConnections(intention.gateway())) {
                 next(intention.unreachable(now, random));
                 return;
@@ -238,6 +248,15 @@ final class Simulation {
                             next(intention.answered(Outcome.REFUSED, hintMillis, verdict.ticket(), bench.nanos()));
                         }
                     });
+        }
+
+        private void greet(int gateway) {
+            count(greetings);
+            boolean replies = repliesToSurvey(gateway, bench.nanos());
+            Welcome welcome = !replies ? Welcome.NONE : bench.promiseRoom(gateway) ? Welcome.ROOM : Welcome.NO_ROOM;
+            bench.at(
+                    bench.nanos() + (replies ? GREETING_TAKES : Survey.REPLY_WITHIN_NANOS),
+                    () -> next(intention.greeted(welcome, bench.nanos(), random)));
         }
 
         private Survey survey(long at) {

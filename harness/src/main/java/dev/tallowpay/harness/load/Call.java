@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.client.Outcome;
+import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Said;
@@ -70,6 +71,10 @@ final class Call extends Timers.Timer {
             spell.began(this);
         }
         spell.lagged(retrying.dueAt(), now);
+        if (retrying.greetsFirst()) {
+            new Greeting(this).start(now);
+            return;
+        }
         if (first && extra == Extra.RACE) {
             send(Reason.DUPLICATE, (retrying.gateway() + 1) % lane.gateways(), plannedAt, now);
         }
@@ -123,6 +128,10 @@ final class Call extends Timers.Timer {
             next(retrying.unreachable(now));
         }
         release();
+    }
+
+    void greeted(Welcome welcome, long now) {
+        next(retrying.greeted(welcome, now));
     }
 
     /** Drops the retry that this call is waiting to make. */

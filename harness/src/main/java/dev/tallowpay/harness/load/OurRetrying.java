@@ -3,6 +3,7 @@ package dev.tallowpay.harness.load;
 import dev.tallowpay.client.Intention;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Survey;
+import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
@@ -72,6 +73,16 @@ final class OurRetrying implements Retrying {
                 }
             });
         }
+    }
+
+    @Override
+    public boolean greetsFirst() {
+        return intention.greetsFirst();
+    }
+
+    @Override
+    public boolean greeted(Welcome welcome, long now) {
+        return intention.greeted(welcome, now, lane.random);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import dev.tallowpay.client.Outcome;
+import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Outgoing;
 
@@ -24,6 +25,15 @@ interface Retrying {
     }
 
     default void overdue(long now) {}
+
+    /** Whether what is due is not an attempt, but a question to the gateway, whose end goes to {@link #greeted}. */
+    default boolean greetsFirst() {
+        return false;
+    }
+
+    default boolean greeted(Welcome welcome, long now) {
+        return true;
+    }
 
     boolean answered(Outcome outcome, Answer answer, Body body, long now);
 

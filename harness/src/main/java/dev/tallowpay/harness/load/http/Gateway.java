@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,16 @@ public final class Gateway {
     /** Runs the task if and when the gateway's process replies to a PING. */
     public void ping(Runnable onReply) {
         pings.add(onReply);
+    }
+
+    /** Asks in a frame of its own, and gives the answer if and when the gateway's process replies. */
+    public void askForRoom(Consumer<Boolean> onReply) {
+        if (current != null && current.open()) {
+            current.askForRoom(onReply, now);
+        } else {
+            // The PING opens a connection, if one can be had.
+            ping(() -> askForRoom(onReply));
+        }
     }
 
     /** Writes what has gathered. To be called at the end of every tick. */

@@ -3,6 +3,7 @@ package dev.tallowpay.harness.load.http;
 import dev.tallowpay.gateway.http2.FrameReader;
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
+import dev.tallowpay.overload.RetryPlan;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of one HTTP/2 connection, without Netty's objects for each stream. */
@@ -47,6 +49,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     private final Listener listener = new Listener();
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
     private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
+    private final ArrayDeque<Consumer<Boolean>> questions = new ArrayDeque<>();
     private final ByteBuf out = Unpooled.buffer(1024);
     private ByteBuf in = Unpooled.EMPTY_BUFFER;
     private Inbox.Reading reading = new Inbox.Reading(0, 0);
@@ -109,6 +112,15 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         pings.add(onReply);
         Frames.ping(out, false, 0);
         expectReply(Http2CodecUtil.FRAME_HEADER_LENGTH + Long.BYTES, now);
+    }
+
+    void askForRoom(Consumer<Boolean> onReply, long now) {
+        questions.add(onReply);
+        Http2Settings question = new Http2Settings();
+        question.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
+        int before = out.writerIndex();
+        Frames.settings(out, question);
+        expectReply(out.writerIndex() - before, now);
     }
 
     private void expectReply(int bytes, long now) {
@@ -262,6 +274,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                 maxStreams = limit;
             }
             Frames.settingsAck(out);
+            Long room = settings.get(RetryPlan.ROOM_SETTING);
+            if (room != null && !questions.isEmpty()) {
+                questions.remove().accept(room != 0);
+            }
         }
 
         @Override

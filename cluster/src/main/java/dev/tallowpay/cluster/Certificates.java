@@ -140,8 +140,8 @@ final class Certificates {
     private static void save(
             Folder folder, KeyFiles files, KeyPair pair, X509v3CertificateBuilder draft, PrivateKey signer)
             throws IOException, OperatorCreationException {
-        folder.writeDurably(files.key(), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
-        folder.writeDurably(
+        folder.write(files.key(), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+        folder.write(
                 files.certificate(), pem(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))));
     }
 

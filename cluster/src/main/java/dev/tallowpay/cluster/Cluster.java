@@ -36,7 +36,7 @@ public final class Cluster {
         this.launches = launches;
         this.host = host;
         this.processes = new Processes(folder);
-        this.layout = new Layout(topology, folder.basePort());
+        this.layout = new Layout(topology, basePort());
     }
 
     /** Makes the folder and its secrets, or applies a changed topology to a stopped cluster. Starts nothing. */
@@ -197,7 +197,7 @@ public final class Cluster {
 
     /** A stopped cluster moves to other ports if its own have been taken and the topology does not fix them. */
     private Ports.Lease claimPorts() {
-        int basePort = folder.basePort();
+        int basePort = basePort();
         boolean pinned = topology.basePort().isPresent() || processes.anyRunning();
         Ports.Lease lease =
                 pinned ? new Ports.Lease(basePort, List.of()) : Ports.lease(Layout.portCount(topology), basePort);
@@ -208,8 +208,11 @@ public final class Cluster {
     /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
     private List<Slot> launch(Predicate<Slot> chosen) {
         DataPlacement.check(folder, topology);
+        if (basePort() == 0) {
+            throw new InputException(dir() + " has lost the record of its ports; run 'up' to choose them again");
+        }
         host.ifPresent(folder::setHost);
-        layout = new Layout(topology, folder.basePort());
+        layout = new Layout(topology, basePort());
         List<Slot> wanted = localSlots().stream().filter(chosen).toList();
         processes.awaitDying(wanted);
         List<Slot> stopped = wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
@@ -219,6 +222,11 @@ public final class Cluster {
         stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
         Manifest.write(folder, slots(), processes);
         return stopped;
+    }
+
+    /** The first port, or 0 if the topology leaves it open and none has been chosen. */
+    private int basePort() {
+        return topology.basePort().orElseGet(folder::basePort);
     }
 
     private boolean isLocal(Slot slot) {

@@ -14,7 +14,7 @@ final class DataPlacement {
     /** Writes a line for each group, with the hosts of its replicas. */
     static void record(Folder folder, Topology topology) {
         List<Slot> stores = stores(topology);
-        folder.writeDurably(
+        folder.write(
                 folder.placement(),
                 IntStream.range(0, topology.shards())
                         .mapToObj(group -> String.join(" ", hosts(stores, group)) + "\n")

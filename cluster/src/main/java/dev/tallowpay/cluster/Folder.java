@@ -133,19 +133,19 @@ record Folder(Path dir) {
                 : Optional.empty();
     }
 
-    /** Replaces a file in one step. Only its owner can read it. */
+    /** Replaces a file in one step that outlasts a power cut. Only its owner can read it. */
     void write(Path file, String text) {
-        replace(file, text, OWNER_ONLY, false);
+        replace(file, text, OWNER_ONLY, true);
     }
 
     /** The same for a file that holds no secret and that other users' programs, such as Prometheus, read. */
     void publish(Path file, String text) {
-        replace(file, text, WORLD_READABLE, false);
+        replace(file, text, WORLD_READABLE, true);
     }
 
-    /** As {@link #write}, for a file that must outlast a power cut. */
-    void writeDurably(Path file, String text) {
-        replace(file, text, OWNER_ONLY, true);
+    /** As {@link #write}, but a power cut may leave it empty: for what is written at each launch of a node, and ends with it. */
+    void writeUnsynced(Path file, String text) {
+        replace(file, text, OWNER_ONLY, false);
     }
 
     private static void replace(Path file, String text, String permissions, boolean durably) {

@@ -48,7 +48,7 @@ final class NodeConfigs {
                                     folder.linkIdentity(),
                                     folder.gatewayIdentity(topology))
                             : null);
-            folder.write(file(folder, slot), config.format());
+            folder.writeUnsynced(file(folder, slot), config.format());
         }
     }
 }

@@ -48,7 +48,7 @@ final class Processes {
                 .redirectErrorStream(true);
         try {
             Process process = command.start();
-            ProcessId.of(process.pid()).ifPresent(id -> folder.write(pidFile(slot), id.format()));
+            ProcessId.of(process.pid()).ifPresent(id -> folder.writeUnsynced(pidFile(slot), id.format()));
         } catch (IOException e) {
             throw new ClusterException("cannot launch " + slot.name(), e);
         }

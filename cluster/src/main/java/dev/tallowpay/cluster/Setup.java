@@ -22,7 +22,7 @@ final class Setup {
             }
             for (Path secret : List.of(folder.tokenKey(), folder.linkSecret())) {
                 if (!Files.exists(secret)) {
-                    folder.writeDurably(secret, randomSecret());
+                    folder.write(secret, randomSecret());
                 }
             }
             if (topology.tls()) {
@@ -39,7 +39,7 @@ final class Setup {
             DataPlacement.record(folder, topology);
             if (changed) {
                 // Last, because this file marks the folder as complete.
-                folder.writeDurably(folder.topologyFile(), TopologyWriter.write(topology));
+                folder.write(folder.topologyFile(), TopologyWriter.write(topology));
             }
             return topology;
         });

@@ -37,6 +37,21 @@ class SetupTest {
     }
 
     @Test
+    void aFolderThatHasLostItsPortsNeverCountsThemFromZero() throws IOException {
+        Path pinned = dir.resolve("pinned");
+        List<Slot> slots = Cluster.init(pinned, onHost("192.0.2.1")).slots();
+        Files.writeString(pinned.resolve("run/base-port"), "");
+        assertThat(Cluster.open(pinned).slots()).isEqualTo(slots);
+
+        Path free = Cluster.init(dir.resolve("free"), Topology.load("tiny")).dir();
+        Files.writeString(free.resolve("run/base-port"), "");
+        Cluster cluster = Cluster.open(free);
+        assertThatThrownBy(() -> cluster.start(cluster.slots()))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("run 'up'");
+    }
+
+    @Test
     void aHostThatMovesGetsANewCertificateFromTheSameAuthority() throws IOException, GeneralSecurityException {
         Path gateway = dir.resolve("d/tls/gateway.pem");
         X509Certificate authority =

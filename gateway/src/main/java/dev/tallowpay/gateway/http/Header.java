@@ -28,6 +28,8 @@ public enum Header {
     static final Header[] ALL = values();
     static final int IN_REQUESTS = CONTENT_TYPE.ordinal();
 
+    private static final int LOWER_CASE_BIT = 0x20;
+
     // AsciiString caches its hash, and is otherwise never changed.
     @SuppressWarnings("ImmutableEnumChecker")
     final AsciiString spelling;
@@ -47,7 +49,8 @@ public enum Header {
     static @Nullable Header inRequests(CharSequence name) {
         for (int i = 0; i < IN_REQUESTS; i++) {
             AsciiString known = ALL[i].lowerCase;
-            if (known.length() == name.length() && (isExactly(known, name) || known.contentEqualsIgnoreCase(name))) {
+            boolean alike = known.length() == name.length() && known.byteAt(0) == (name.charAt(0) | LOWER_CASE_BIT);
+            if (alike && (isExactly(known, name) || known.contentEqualsIgnoreCase(name))) {
                 return ALL[i];
             }
         }

@@ -213,7 +213,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private void serve(Http2Stream stream, Inbound request) {
-        boolean headOnly = request.methodIs(HttpMethod.HEAD.asciiName());
+        boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
         connection.all().handler().handle(request, answer -> {
             connection.requestEnded();
             if (!stream.closed) {

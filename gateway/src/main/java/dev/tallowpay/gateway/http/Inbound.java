@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.AsciiString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public final class Inbound {
     /** Roughly what a request and its stream take on the heap, apart from their text. */
     private static final int OVERHEAD_BYTES = 640;
 
-    private final CharSequence method;
+    private final String method;
     private final CharSequence target;
     private final long arrivedAt;
     private final @Nullable CharSequence[] headers = new CharSequence[Header.IN_REQUESTS];
@@ -31,7 +30,7 @@ public final class Inbound {
     private int bodyLength;
 
     public Inbound(CharSequence method, CharSequence target, long arrivedAt) {
-        this.method = method;
+        this.method = method.toString();
         this.target = target;
         this.arrivedAt = arrivedAt;
     }
@@ -75,8 +74,8 @@ public final class Inbound {
         return OVERHEAD_BYTES + target.length() + headerBytes + body.length;
     }
 
-    public boolean methodIs(CharSequence name) {
-        return AsciiString.contentEquals(method, name);
+    public boolean methodIs(String name) {
+        return method.equals(name);
     }
 
     public CharSequence target() {

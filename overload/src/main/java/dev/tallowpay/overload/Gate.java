@@ -1,5 +1,7 @@
 package dev.tallowpay.overload;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Guards one path to a dependency, and tells its two kinds of trouble apart.
  *
@@ -31,24 +33,47 @@ public final class Gate {
      */
     public synchronized Admission enter(Claim claim, boolean probe) {
         long now = clock.nanos();
-        inStall |= stall.stalled(now);
-        if (inStall) {
-            if (!probe && !stall.probeDue(now)) {
-                return Admission.Refusal.STALLED;
-            }
-        } else if (!fairShare.allows(claim, inFlight, limit.current())) {
+        Admission.Refusal shut = shutAt(now, probe);
+        if (shut == Admission.Refusal.STALLED) {
+            return shut;
+        }
+        if (!inStall && !fairShare.allows(claim, inFlight, limit.current())) {
             limit.reached();
             return Admission.Refusal.UNFAIR;
-        } else if (inFlight >= limit.current()) {
-            limit.reached();
-            // Refused calls count as evidence too, or a full gate with a low limit would never see its stall.
-            stall.turnedAway(now);
-            return Admission.Refusal.OVERLOADED;
+        }
+        if (shut != null) {
+            return refuseAsFull(now);
         }
         stall.sent(now);
         inFlight += claim.weight();
         fairShare.add(claim, claim.weight());
         return new Permit(claim, now, epoch, inStall);
+    }
+
+    /**
+     * Refuses a call if it would be refused whatever its claim, which spares the caller working one out.
+     *
+     * @return null if the call should go on to {@link #enter}
+     */
+    public synchronized Admission.@Nullable Refusal turnAway() {
+        long now = clock.nanos();
+        Admission.Refusal shut = shutAt(now, false);
+        return shut == Admission.Refusal.OVERLOADED ? refuseAsFull(now) : shut;
+    }
+
+    private Admission.@Nullable Refusal shutAt(long now, boolean probe) {
+        inStall |= stall.stalled(now);
+        if (inStall) {
+            return probe || stall.probeDue(now) ? null : Admission.Refusal.STALLED;
+        }
+        return inFlight >= limit.current() ? Admission.Refusal.OVERLOADED : null;
+    }
+
+    private Admission.Refusal refuseAsFull(long now) {
+        limit.reached();
+        // Refused calls count as evidence too, or a full gate with a low limit would never see its stall.
+        stall.turnedAway(now);
+        return Admission.Refusal.OVERLOADED;
     }
 
     public synchronized double limit() {

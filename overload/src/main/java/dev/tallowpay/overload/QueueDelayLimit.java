@@ -1,6 +1,7 @@
 package dev.tallowpay.overload;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds queueing delay at a target, by Little's law: the work in flight should be the measured
@@ -25,7 +26,8 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     /** Windows in a row without a refusal after which the queue must be proved standing again. */
     private static final int CALM = 10;
 
-    private final double targetNanos;
+    private final double usualTargetNanos;
+    private final @Nullable Swamping swamping;
     private double limit = CALM_LIMIT;
     private int windowsOverTarget;
     private int calmWindows = CALM;
@@ -35,11 +37,17 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     private double weights;
     private double latencySum;
     private double queuedSum;
-    private boolean reached;
+    private int refused;
 
     public QueueDelayLimit(Duration target, Clock clock) {
-        this.targetNanos = (double) target.toNanos();
+        this(target, clock, null);
+    }
+
+    /** With a target that {@code swamping} may lower. */
+    public QueueDelayLimit(Duration target, Clock clock, @Nullable Swamping swamping) {
+        this.usualTargetNanos = (double) target.toNanos();
         this.windowStart = clock.nanos();
+        this.swamping = swamping;
     }
 
     @Override
@@ -49,7 +57,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
 
     @Override
     public void reached() {
-        reached = true;
+        refused++;
     }
 
     @Override
@@ -67,12 +75,13 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         long elapsed = now - windowStart;
         // A window shorter than one round trip would react again before the last change had shown.
         if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / weights) {
-            adjust(weights / elapsed, Math.max(1, latencySum / weights), Math.max(0, queuedSum / weights));
+            double targetNanos = usualTargetNanos * (swamping == null ? 1 : swamping.targetShare(now, samples, refused));
+            adjust(targetNanos, weights / elapsed, Math.max(1, latencySum / weights), Math.max(0, queuedSum / weights));
             startWindow(now);
         }
     }
 
-    private void adjust(double throughputPerNano, double latency, double queued) {
+    private void adjust(double targetNanos, double throughputPerNano, double latency, double queued) {
         double service = latency - queued;
         if (queued > targetNanos) {
             windowsOverTarget++;
@@ -84,6 +93,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
             }
             return;
         }
+        boolean reached = refused > 0;
         windowsOverTarget = 0;
         calmWindows = reached ? 0 : Math.min(CALM, calmWindows + 1);
         // Near the target, go half of the way: every caller of the bottleneck is growing too.
@@ -99,6 +109,6 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         weights = 0;
         latencySum = 0;
         queuedSum = 0;
-        reached = false;
+        refused = 0;
     }
 }

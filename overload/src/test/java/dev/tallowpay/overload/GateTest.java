@@ -11,6 +11,26 @@ class GateTest {
     private final Gate gate = new Gate(new QueueDelayLimit(Rig.TARGET, time), time);
 
     @Test
+    void turnsAwayWithoutAClaimOnlyWhatEnteringWouldRefuse() {
+        for (int i = 0; i < gate.limit(); i++) {
+            assertThat(gate.turnAway()).isNull();
+            gate.enter(Claim.ANONYMOUS, false);
+        }
+        assertThat(gate.turnAway()).isEqualTo(Admission.Refusal.OVERLOADED);
+
+        int probes = 0;
+        for (int millis = 1; millis <= 400; millis++) {
+            time.runUntil(millis / 1e3);
+            if (gate.turnAway() == null) {
+                assertThat(gate.enter(Claim.ANONYMOUS, false)).isInstanceOf(Gate.Permit.class);
+                probes++;
+            }
+        }
+        assertThat(gate.stalled()).isTrue();
+        assertThat(probes).isBetween(4, 6);
+    }
+
+    @Test
     void itsOwnPauseIsNoStall() {
         enter(20);
         time.runUntil(1);

@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import dev.tallowpay.overload.Admission;
 import dev.tallowpay.overload.Gate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link Gate} in front of a route, and tells it how each call ended. */
 record GatedRoute(Gate gate, Service wire) implements Service {
@@ -14,10 +15,22 @@ record GatedRoute(Gate gate, Service wire) implements Service {
     public void call(Call call, Consumer<Reply> done) {
         switch (gate.enter(call.context().claim(), call.context().probe())) {
             case Gate.Permit permit -> send(call, permit, done);
-            case Admission.Refusal.STALLED -> done.accept(STALLED);
-            case Admission.Refusal.OVERLOADED -> done.accept(OVERLOADED);
-            case Admission.Refusal.UNFAIR -> done.accept(UNFAIR);
+            case Admission.Refusal refusal -> done.accept(replyTo(refusal));
         }
+    }
+
+    @Override
+    public @Nullable Reply turnAway(Flow flow, int shard) {
+        Admission.Refusal refusal = gate.turnAway();
+        return refusal == null ? null : replyTo(refusal);
+    }
+
+    private static Reply replyTo(Admission.Refusal refusal) {
+        return switch (refusal) {
+            case STALLED -> STALLED;
+            case OVERLOADED -> OVERLOADED;
+            case UNFAIR -> UNFAIR;
+        };
     }
 
     private void send(Call call, Gate.Permit permit, Consumer<Reply> done) {

@@ -125,6 +125,7 @@ public final class RpcNode implements Node, AutoCloseable {
     private final class Dependency implements Service {
         private final Tier tier;
         private final @Nullable Service[][] routes = new Service[Flow.values().length][roster().shards()];
+        private final @Nullable Service[][] guards = new Service[Flow.values().length][roster().shards()];
 
         private final List<Lane> inShifts = new ArrayList<>();
         private long calls;
@@ -140,12 +141,19 @@ public final class RpcNode implements Node, AutoCloseable {
             Service route = routes[flow.ordinal()][call.shard()];
             if (route == null) {
                 var wire = new Route(loop, links, lane(call.shard()), policy.heedsSilence(), observer);
-                route = callMetrics.countMade(
-                        tier, flow, policy.outbound(RpcNode.this, tier, flow, call.shard(), wire));
+                Service guarded = policy.outbound(RpcNode.this, tier, flow, call.shard(), wire);
+                guards[flow.ordinal()][call.shard()] = guarded;
+                route = callMetrics.countMade(tier, flow, guarded);
                 routes[flow.ordinal()][call.shard()] = route;
             }
             calls++;
             route.call(call, done);
+        }
+
+        @Override
+        public @Nullable Reply turnAway(Flow flow, int shard) {
+            Service guarded = guards[flow.ordinal()][shard];
+            return guarded == null ? null : guarded.turnAway(flow, shard);
         }
 
         private Lane lane(int shard) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that takes calls: a tier's handler, or the way to another tier.
@@ -11,4 +12,9 @@ import java.util.function.Consumer;
 @FunctionalInterface
 public interface Service {
     void call(Call call, Consumer<Reply> done);
+
+    /** Refuses a call before it is built, if any call of this flow to this shard would be refused now; otherwise null. */
+    default @Nullable Reply turnAway(Flow flow, int shard) {
+        return null;
+    }
 }

@@ -7,6 +7,7 @@ import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;
+import dev.tallowpay.overload.Trickle;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
@@ -32,6 +33,14 @@ public final class CoordinatedEdge implements Edge {
     }
 
     private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
+    private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
+
+    /** Booking costs twice what dismissing does. These hold it to about 25 ms of a backlog, and 1% of a core. */
+    private static final int LATE_BOOKINGS_AT_ONCE = 4_000;
+
+    private static final int LATE_BOOKINGS_PER_S = 2_000;
+
+    private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
     private static final int LINES_PER_WEIGHT = 16;
 
     private final Loop loop;
@@ -41,8 +50,7 @@ public final class CoordinatedEdge implements Edge {
     private final Paths paths;
     private final Reception reception;
     private final StaleWorkFilter staleWork;
-    private final ShutGates shutGates;
-    private boolean calling;
+    private final Trickle lateBookings;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
@@ -55,17 +63,19 @@ public final class CoordinatedEdge implements Edge {
         reception = new Reception(
                 loop, new UnansweredIntentions(loop, neighbours), RowHold.start(loop, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
-        shutGates = new ShutGates(node.roster().shards());
+        lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
     }
 
-    /** A caller who may have timed out gets no slot, so there is no need to know who it is. */
+    /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
     @Override
-    public boolean dismisses(Flow flow, Deadline deadline) {
-        boolean mayBeGone = deadline.expiredAt(loop.nanos() - GRACE_NANOS);
-        if (mayBeGone) {
+    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+        long now = loop.nanos();
+        boolean dismissed = deadline.expiredAt(now - GRACE_NANOS)
+                || (now - arrivedAt > STALE_NANOS && !lateBookings.tryTake(now));
+        if (dismissed) {
             metrics.dismissed(flow);
         }
-        return mayBeGone;
+        return dismissed;
     }
 
     @Override
@@ -79,11 +89,11 @@ public final class CoordinatedEdge implements Edge {
     public boolean turnAway(Head head, Consumer<Verdict> done) {
         long now = loop.nanos();
         boolean late = head.workDeadline().expiredAt(now) || staleWork.wouldDrop(now - head.arrivedAt());
-        Cause cause = late ? Cause.OVERLOADED : shutGates.causeAt(head.flow(), head.shard(), now);
-        if (cause != null) {
-            receive(head.flow(), head.shard(), head, now, done, (_, _, _, end) -> end.accept(new Reply.Refused(cause)));
+        Reply refusal = late ? OVERLOADED : pricing.turnAway(head.flow(), head.shard());
+        if (refusal != null) {
+            receive(head.flow(), head.shard(), head, now, done, (_, _, _, end) -> end.accept(refusal));
         }
-        return cause != null;
+        return refusal != null;
     }
 
     @Override
@@ -101,13 +111,10 @@ public final class CoordinatedEdge implements Edge {
                     new Feedback(),
                     claim);
             observer.started(WorkObserver.Work.HANDLER, context, now);
-            calling = true;
             pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
-                shutGates.note(attempt.flow(), attempt.shard(), reply, calling, now);
                 path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
                 end.accept(reply);
             });
-            calling = false;
         });
     }
 
@@ -121,7 +128,7 @@ public final class CoordinatedEdge implements Edge {
             return;
         }
         if (staleWork.shouldDrop(now - attempt.arrivedAt())) {
-            end.accept(new Reply.Refused(Cause.OVERLOADED));
+            end.accept(OVERLOADED);
             return;
         }
         path.observeWait(now - attempt.arrivedAt());

@@ -20,7 +20,7 @@ public interface Edge {
      *
      * @return whether the attempt is refused unread: not authenticated, not booked, and not submitted
      */
-    default boolean dismisses(Flow flow, Deadline deadline) {
+    default boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
         return false;
     }
 

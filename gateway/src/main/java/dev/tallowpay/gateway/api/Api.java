@@ -79,7 +79,7 @@ public final class Api implements RequestHandler {
         Route route = target.route();
         Deadline deadline = new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
         int number = AttemptHeaders.attemptNumber(request);
-        if (number > 0 && edge.dismisses(route.flow, deadline)) {
+        if (number > 0 && edge.dismisses(route.flow, request.arrivedAt(), deadline)) {
             exchange.end(answers.unread(route.write(), random));
             return;
         }

@@ -94,9 +94,9 @@ final class Stage implements AutoCloseable {
             }
 
             @Override
-            public boolean dismisses(Flow flow, Deadline deadline) {
+            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
                 // No rehearsal can wait for a request to grow this old.
-                boolean dismissed = edge.dismisses(flow, new Deadline(deadline.nanos() - AGING_NANOS));
+                boolean dismissed = edge.dismisses(flow, arrivedAt, new Deadline(deadline.nanos() - AGING_NANOS));
                 unanswered.addAndGet(dismissed ? 1 : 0);
                 return dismissed;
             }

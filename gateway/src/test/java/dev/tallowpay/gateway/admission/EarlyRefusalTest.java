@@ -11,13 +11,17 @@ import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,63 +35,51 @@ class EarlyRefusalTest {
     private final Api api = new Api(Call.TOKEN_KEY, 1, bench.edge(0), bench::nanos, new PrometheusRegistry());
     private final List<Consumer<Reply>> inFlight = new ArrayList<>();
     private final List<Boolean> retries = new ArrayList<>();
-    private Cause refusal = Cause.OVERLOADED;
     private int room;
 
     @BeforeEach
     void gateWithRoom() {
         bench.runUntil(10 * SECOND);
-        bench.pricing = (call, done) -> {
-            retries.add(call.context().retry());
-            if (inFlight.size() < room) {
+        bench.pricing = new Service() {
+            @Override
+            public void call(dev.tallowpay.rpc.Call call, Consumer<Reply> done) {
+                retries.add(call.context().retry());
                 inFlight.add(done);
-            } else {
-                done.accept(new Reply.Refused(refusal));
+            }
+
+            @Override
+            public @Nullable Reply turnAway(Flow flow, int shard) {
+                return inFlight.size() < room ? null : new Reply.Refused(Cause.OVERLOADED);
             }
         };
     }
 
     @Test
-    void atAFullGateNoBodyIsParsedUntilAReplyHasMadeRoom() {
+    void atAFullGateNoBodyIsParsed() {
         room = 1;
-        send(Call.checkout("admitted"), 0);
         assertThat(codeOf(GARBLED, 0)).isEqualTo("malformed_json");
-        assertThat(codeOf(Call.checkout("refused"), 0)).isEqualTo("overloaded");
+        send(Call.checkout("admitted"), 0);
 
         assertThat(codeOf(GARBLED, 0)).isEqualTo("overloaded");
-
-        inFlight.removeFirst().accept(new Reply.Unknown(Cause.UNAVAILABLE));
-        assertThat(codeOf(GARBLED, 0)).isEqualTo("malformed_json");
     }
 
     @Test
-    void aShutGateIsAskedAgainEveryMillisecond() {
-        refusal = Cause.STALLED;
-        for (int i = 0; i < 100; i++) {
-            assertThat(codeOf(Call.checkout("k" + i), 0)).isEqualTo("stalled");
-            bench.runUntil(bench.nanos() + MILLI / 10);
-        }
+    void ofALateBacklogTheFirstThousandsAreBookedAndTheRestDismissed() {
+        Call late = Call.checkout("k").set("attempt", "1");
+        List<String> codes = IntStream.range(0, 5_000).mapToObj(i -> codeOf(late.key("k" + i), SECOND)).toList();
 
-        assertThat(retries).hasSize(10);
-    }
-
-    @Test
-    void oneCallersUnfairShareShutsTheGateToNobodyElse() {
-        refusal = Cause.UNFAIR;
-        send(Call.checkout("heavy"), 0);
-
-        assertThat(codeOf(GARBLED, 0)).isEqualTo("malformed_json");
+        assertThat(codes.subList(0, 4_000)).containsOnly("overloaded");
+        assertThat(codes.subList(4_000, 5_000)).containsOnly("expired_unread");
+        assertThat(send(late, 0).getFirst().header(Header.RETRY_TICKET)).isNotNull();
     }
 
     @Test
     void aCallerRefusedEarlyIsBookedAndAStrangerIsNot() {
-        send(Call.checkout("first"), 0);
         Outbound forged = send(FORGED, 0).getFirst();
         Outbound early = send(Call.checkout("early"), 0).getFirst();
 
         assertThat(forged.status()).isEqualTo(401);
         assertThat(forged.header(Header.RETRY_TICKET)).isNull();
-        assertThat(retries).hasSize(1);
         assertThat(early.header(Header.RETRY_TICKET)).isNotNull();
     }
 
@@ -121,6 +113,7 @@ class EarlyRefusalTest {
         assertThat(codeOf(FORGED, 3 * SECOND)).isEqualTo("invalid_token");
         assertThat(codeOf(Call.checkout("k"), 3 * SECOND)).isEqualTo("expired");
 
+        room = 1;
         send(Call.checkout("k"), 0);
         assertThat(retries).containsExactly(true);
     }

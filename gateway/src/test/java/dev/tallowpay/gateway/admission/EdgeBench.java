@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -248,7 +249,17 @@ final class EdgeBench {
 
         @Override
         public Service dependency(Tier tier) {
-            return (call, done) -> pricing.call(call, reply -> run(() -> done.accept(reply)));
+            return new Service() {
+                @Override
+                public void call(Call call, Consumer<Reply> done) {
+                    pricing.call(call, reply -> run(() -> done.accept(reply)));
+                }
+
+                @Override
+                public @Nullable Reply turnAway(Flow flow, int shard) {
+                    return pricing.turnAway(flow, shard);
+                }
+            };
         }
 
         @Override

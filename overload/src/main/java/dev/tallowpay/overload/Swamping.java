@@ -1,0 +1,64 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+
+/**
+ * Lowers the queueing targets of an edge that is asked for far more than it has lately carried. A deep queue rides out
+ * bursts and fills batches, which is worth its delay while that saves refusals. When a third of the calls must be refused
+ * anyway, it only slows the rest.
+ *
+ * <p>Demand is held against the best recent throughput and not the present one, so a fault, which lowers throughput
+ * under a demand that used to fit, is never taken for swamping. All the limits of an edge share one, so that their targets
+ * keep their order. Not thread-safe.
+ */
+public final class Swamping {
+    private static final double EXCESS = 1.5;
+    private static final double TARGET_SHARE = 0.4;
+    private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+    private static final double SMOOTHING_NANOS = 0.5e9;
+    private static final double MEMORY_NANOS = 60e9;
+
+    /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
+    private static final double COLLAPSE = 0.25;
+
+    private static final long PAUSE_AFTER_COLLAPSE_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private long windowStart;
+    private long answeredInWindow;
+    private long refusedInWindow;
+    private double carriedPerNano;
+    private double askedPerNano;
+    private double bestPerNano;
+    private long notBefore;
+    private boolean swamped;
+
+    public Swamping(Clock clock) {
+        this.windowStart = clock.nanos();
+        this.notBefore = windowStart;
+    }
+
+    /** Counts calls that one limit has seen since it last asked, and returns what to multiply its target by. */
+    double targetShare(long now, int answered, int refused) {
+        answeredInWindow += answered;
+        refusedInWindow += refused;
+        if (now - windowStart >= WINDOW_NANOS) {
+            endWindow(now);
+        }
+        return swamped ? TARGET_SHARE : 1;
+    }
+
+    private void endWindow(long now) {
+        double elapsed = (double) (now - windowStart);
+        double weight = Math.min(1, elapsed / SMOOTHING_NANOS);
+        carriedPerNano += weight * (answeredInWindow / elapsed - carriedPerNano);
+        askedPerNano += weight * ((answeredInWindow + refusedInWindow) / elapsed - askedPerNano);
+        bestPerNano = Math.max(carriedPerNano, bestPerNano * Math.exp(-elapsed / MEMORY_NANOS));
+        if (swamped && carriedPerNano < COLLAPSE * bestPerNano) {
+            notBefore = now + PAUSE_AFTER_COLLAPSE_NANOS;
+        }
+        swamped = askedPerNano > EXCESS * bestPerNano && now - notBefore >= 0;
+        windowStart = now;
+        answeredInWindow = 0;
+        refusedInWindow = 0;
+    }
+}

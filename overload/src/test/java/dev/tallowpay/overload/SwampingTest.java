@@ -1,0 +1,68 @@
+package dev.tallowpay.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SwampingTest {
+    private final Rig rig = new Rig(QueueDelayLimit::new, 1);
+    private final Swamping edge = new Swamping(rig.time);
+
+    private List<Gate> gate(Duration target) {
+        return List.of(new Gate(new QueueDelayLimit(target, rig.time, edge), rig.time));
+    }
+
+    @Test
+    void shortensTheQueueOnlyWhenManyCallsAreRefusedAnyway() {
+        Traffic traffic =
+                rig.send(gate(Rig.TARGET), rig.backend(4000, 0.005), t -> t < 30 ? 4800 : 12_000, Claim.ANONYMOUS);
+        rig.time.runUntil(63);
+
+        assertThat(traffic.p99Millis(35, 60)).isLessThan(0.65 * traffic.p99Millis(5, 30));
+        assertThat(traffic.goodPerSecond(35, 60)).isGreaterThan(3900);
+    }
+
+    @Test
+    void theClassWithTheLowerTargetIsStillShedFirst() {
+        Backend backend = rig.backend(4000, 0.005);
+        Traffic checkouts = rig.send(gate(Rig.TARGET), backend, t -> 9000, Claim.ANONYMOUS);
+        rig.send(gate(Duration.ofMillis(20)), backend, t -> 3000, Claim.ANONYMOUS);
+        rig.time.runUntil(63);
+
+        assertThat(checkouts.goodPerSecond(5, 60)).isGreaterThan(3600);
+    }
+
+    @Test
+    void aFaultUnderADemandThatUsedToFitIsNotSwamping() {
+        for (int tenth = 1; tenth <= 200; tenth++) {
+            int answered = tenth <= 100 ? 1000 : 100;
+            assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, 1000 - answered))
+                    .isEqualTo(1);
+        }
+    }
+
+    /** The path carries 500 calls a window, and reports three quarters of the target as queueing at any load. */
+    @Test
+    void aDelayThatOurLoadDoesNotCauseIsNotChasedForLong() {
+        long start = rig.time.nanos();
+        long window = 50_000_000;
+        long queued = Rig.TARGET.toNanos() * 3 / 4;
+        long latency = queued + 10_000_000;
+        QueueDelayLimit limit = new QueueDelayLimit(Rig.TARGET, rig.time, edge);
+        long carried = 0;
+        for (int w = 0; w < 2_400; w++) {
+            int calls = (int) Math.min(500, Math.ceil(limit.current() * window / latency));
+            for (int i = calls; i < 1_500; i++) {
+                limit.reached();
+            }
+            for (int i = 1; i <= calls; i++) {
+                limit.sample(start + w * window + i * window / calls, 1, latency, queued);
+            }
+            carried += calls;
+        }
+
+        assertThat(carried / (500.0 * 2_400)).isGreaterThan(0.85);
+    }
+}

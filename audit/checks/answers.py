@@ -27,8 +27,8 @@ _CODES = {
     410: {"key_closed"},
     422: {"key_reused"},
     429: {"unfair", "retry_budget"},
-    503: {"overloaded", "stalled", "unavailable", "order_not_settled"},
-    504: {"expired", "expired_unread"},
+    503: {"overloaded", "stalled", "unavailable", "order_not_settled", "unread"},
+    504: {"expired"},
 }
 _TOPICS = {
     "bad_input": "bad input and limits",

@@ -112,12 +112,12 @@ final class Attempts<T> {
                 .orElse(unreadable);
         long hintMillis = headers.firstValueAsLong("Retry-After-Ms").orElse(0);
         long now = System.nanoTime();
-        if (outcome == Outcome.REFUSED && problem.code().equals(Intention.EXPIRED_UNREAD)) {
+        if (outcome == Outcome.REFUSED && problem.code().equals(Intention.UNREAD)) {
             // A survey begun only now would find every gateway awake.
             int woken = intention.gateway();
             moveOn(
                     woken,
-                    intention.expiredUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()),
+                    intention.refusedUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()),
                     problem);
         } else {
             next(

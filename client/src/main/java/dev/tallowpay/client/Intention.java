@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #greeted}. Not thread-safe.
  */
 public final class Intention {
-    /** The {@code code} of a problem that is reported with {@link #expiredUnread}. */
-    public static final String EXPIRED_UNREAD = "expired_unread";
+    /** The {@code code} of a problem that is reported with {@link #refusedUnread}. */
+    public static final String UNREAD = "unread";
 
     private static final int MAX_CONNECT_TRIES = 8;
 
@@ -118,12 +118,12 @@ public final class Intention {
     }
 
     /**
-     * The attempt was refused with the code {@link #EXPIRED_UNREAD}. Its gateway had been silent and booked nobody, so
+     * The attempt was refused with the code {@link #UNREAD}. Its gateway had been silent or far behind, and booked no return, so
      * the caller returns as those do who timed out, but is in no doubt about this attempt.
      *
      * @return whether another attempt is due
      */
-    public boolean expiredUnread(Survey survey, long retryAfterMillis, long now, RandomGenerator random) {
+    public boolean refusedUnread(Survey survey, long retryAfterMillis, long now, RandomGenerator random) {
         return comeBackUnbooked(survey, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis), now, random);
     }
 

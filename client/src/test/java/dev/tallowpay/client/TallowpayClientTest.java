@@ -80,10 +80,7 @@ class TallowpayClientTest {
     @Test
     void aRefusalFromAGatewayThatHadBeenSilentIsPacedLikeSilenceAndLeavesNoDoubt() throws Exception {
         String unread = answer(
-                504,
-                "{\"status\":504,\"code\":\"expired_unread\",\"detail\":\"\"}",
-                "Outcome: refused",
-                "Retry-After-Ms: 200");
+                503, "{\"status\":503,\"code\":\"unread\",\"detail\":\"\"}", "Outcome: refused", "Retry-After-Ms: 200");
         try (ScriptedGateway woken = new ScriptedGateway(unread, unread);
                 ScriptedGateway other = new ScriptedGateway(PAID)) {
             Result<Receipt> soon = client(Duration.ofMillis(100), woken.url(), other.url())

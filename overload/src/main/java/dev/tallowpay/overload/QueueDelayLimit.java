@@ -75,7 +75,8 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         long elapsed = now - windowStart;
         // A window shorter than one round trip would react again before the last change had shown.
         if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / weights) {
-            double targetNanos = usualTargetNanos * (swamping == null ? 1 : swamping.targetShare(now, samples, refused));
+            double targetNanos =
+                    usualTargetNanos * (swamping == null ? 1 : swamping.targetShare(now, samples, refused));
             adjust(targetNanos, weights / elapsed, Math.max(1, latencySum / weights), Math.max(0, queuedSum / weights));
             startWindow(now);
         }

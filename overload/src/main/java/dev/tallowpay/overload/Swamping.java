@@ -21,7 +21,8 @@ public final class Swamping {
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
     private static final double COLLAPSE = 0.25;
 
-    private static final long PAUSE_AFTER_COLLAPSE_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final long PAUSE_AFTER_COLLAPSE_NANOS =
+            Duration.ofSeconds(20).toNanos();
 
     private long windowStart;
     private long answeredInWindow;

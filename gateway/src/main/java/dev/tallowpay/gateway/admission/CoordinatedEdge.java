@@ -50,6 +50,7 @@ public final class CoordinatedEdge implements Edge {
     private final Paths paths;
     private final Reception reception;
     private final StaleWorkFilter staleWork;
+    private final Waking waking;
     private final Trickle lateBookings;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
@@ -63,15 +64,21 @@ public final class CoordinatedEdge implements Edge {
         reception = new Reception(
                 loop, new UnansweredIntentions(loop, neighbours), RowHold.start(loop, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
+        waking = new Waking(loop.nanos());
         lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
+    }
+
+    @Override
+    public boolean abandons(long arrivedAt) {
+        return waking.abandons(arrivedAt, loop.previousPoll(), loop.nanos());
     }
 
     /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
     @Override
     public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
         long now = loop.nanos();
-        boolean dismissed = deadline.expiredAt(now - GRACE_NANOS)
-                || (now - arrivedAt > STALE_NANOS && !lateBookings.tryTake(now));
+        boolean dismissed =
+                deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > STALE_NANOS && !lateBookings.tryTake(now));
         if (dismissed) {
             metrics.dismissed(flow);
         }

@@ -16,7 +16,16 @@ public interface Edge {
     }
 
     /**
-     * Asked before anything else of an attempt whose caller marks its retries, and so need not be remembered.
+     * Asked at every read and accept, before a byte is decoded.
+     *
+     * @return whether the requests in input of this age get no answer at all
+     */
+    default boolean abandons(long arrivedAt) {
+        return false;
+    }
+
+    /**
+     * Asked first of an attempt whose caller marks its retries, and so need not be remembered.
      *
      * @return whether the attempt is refused unread: not authenticated, not booked, and not submitted
      */

@@ -57,10 +57,7 @@ final class Answers {
 
     /** For an attempt that the edge dismissed. */
     Outbound unread(boolean write, RandomGenerator random) {
-        return hinted(
-                refused(Problem.EXPIRED_UNREAD, write),
-                random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS),
-                null);
+        return hinted(refused(Problem.UNREAD, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
     }
 
     private Outbound answered(Reply.Answer answer, String caller, boolean write) {

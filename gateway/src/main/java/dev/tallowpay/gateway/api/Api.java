@@ -49,6 +49,11 @@ public final class Api implements RequestHandler {
     }
 
     @Override
+    public boolean abandons(long arrivedAt) {
+        return edge.abandons(arrivedAt);
+    }
+
+    @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
         Target target = Target.match(request.target().toString());
         Exchange exchange = new Exchange(target == null ? null : target.route(), respond);

@@ -34,8 +34,8 @@ enum Problem {
     STALLED(503, "A service that this request needs has stalled"),
     UNAVAILABLE(503, "A service that this request needs is unavailable"),
     ORDER_NOT_SETTLED(503, "The order has not reached the merchant's account"),
-    EXPIRED(504, "The deadline passed"),
-    EXPIRED_UNREAD(504, "The deadline passed while the gateway was paused or cut off");
+    UNREAD(503, "The request waited too long for the gateway"),
+    EXPIRED(504, "The deadline passed");
 
     final int status;
     final String title;

@@ -27,6 +27,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean reading;
     private boolean lastBufferFull;
     private long readAt;
+    private boolean abandoning;
 
     private int inProgress;
     private long activeIn;
@@ -54,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             readAt = now();
             all.horizon().socketRead();
             age.beginRead(all.horizon().nanos());
+            abandoning = all.handler().abandons(age.arrivedAt());
         }
         lastBufferFull = !input.isWritable();
         if (session != null) {
@@ -80,6 +82,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         all.remove(this);
         context.fireChannelInactive();
+    }
+
+    /** Whether a request that begins in this read is to be ended without an answer. If so, it is counted. */
+    boolean abandonsRequest() {
+        if (abandoning) {
+            all.countAbandoned();
+        }
+        return abandoning;
     }
 
     /** Whether more input may follow in this turn. */

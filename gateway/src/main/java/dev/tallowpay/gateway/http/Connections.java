@@ -40,6 +40,7 @@ final class Connections {
     private final long sweepsPerIdleLimit;
     private final Gauge openGauge;
     private final Counter dropped;
+    private final Counter abandoned;
 
     /** The least recently active first. */
     private final LinkedHashSet<Connection> open = new LinkedHashSet<>();
@@ -65,6 +66,10 @@ final class Connections {
                 .name("tallowpay_http_connections_dropped_total")
                 .help("Connections that the gateway closed to keep within a limit.")
                 .labelNames("cause")
+                .register(metrics);
+        this.abandoned = Counter.builder()
+                .name("tallowpay_http_requests_abandoned_total")
+                .help("Requests that waited through a pause of the gateway, and were too many to answer in time.")
                 .register(metrics);
         Duration period = limits.slow().dividedBy(SWEEPS_PER_SLOW_LIMIT);
         this.sweepsPerIdleLimit = limits.idle().dividedBy(period);
@@ -109,6 +114,10 @@ final class Connections {
         count(cause);
         connection.abort();
         remove(connection);
+    }
+
+    void countAbandoned() {
+        abandoned.inc();
     }
 
     void hold(long bytes) {

@@ -99,6 +99,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             return;
         }
         if (part instanceof HttpRequest head) {
+            if (connection.idle() && connection.abandonsRequest()) {
+                // HTTP/1.1 has no other way to end a request, and no earlier one is in progress here.
+                sawLastRequest = true;
+                connection.abort();
+                return;
+            }
             begin(head);
         }
         Received current = receiving;

@@ -135,6 +135,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         int busy = Math.max(connection.inProgress(), streams.size());
         if (closing || input.cancels(id)) {
             headers.skip(block);
+        } else if (connection.abandonsRequest()) {
+            headers.skip(block);
+            // Not REFUSED_STREAM, which would invite every client library to send it again at once.
+            Frames.reset(output().frames(), id, Http2Error.CANCEL);
         } else if (busy >= connection.all().limits().streams()) {
             headers.skip(block);
             Frames.reset(output().frames(), id, Http2Error.REFUSED_STREAM);

@@ -66,10 +66,12 @@ class EarlyRefusalTest {
     @Test
     void ofALateBacklogTheFirstThousandsAreBookedAndTheRestDismissed() {
         Call late = Call.checkout("k").set("attempt", "1");
-        List<String> codes = IntStream.range(0, 5_000).mapToObj(i -> codeOf(late.key("k" + i), SECOND)).toList();
+        List<String> codes = IntStream.range(0, 5_000)
+                .mapToObj(i -> codeOf(late.key("k" + i), SECOND))
+                .toList();
 
         assertThat(codes.subList(0, 4_000)).containsOnly("overloaded");
-        assertThat(codes.subList(4_000, 5_000)).containsOnly("expired_unread");
+        assertThat(codes.subList(4_000, 5_000)).containsOnly("unread");
         assertThat(send(late, 0).getFirst().header(Header.RETRY_TICKET)).isNotNull();
     }
 
@@ -99,7 +101,7 @@ class EarlyRefusalTest {
     void aMarkedRequestWhoseCallerMayBeGoneIsRefusedUnreadAndTakesNoSlot() {
         Outbound unread = send(FORGED.set("attempt", "1"), 3 * SECOND).getFirst();
 
-        assertThat(codeOf(unread)).isEqualTo("expired_unread");
+        assertThat(codeOf(unread)).isEqualTo("unread");
         assertThat(unread.header(Header.OUTCOME)).hasToString("refused");
         assertThat(unread.header(Header.RETRY_AFTER)).isNotNull();
         assertThat(unread.header(Header.RETRY_TICKET)).isNull();

@@ -2,6 +2,9 @@ package dev.tallowpay.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.HeldEdge;
@@ -11,6 +14,7 @@ import dev.tallowpay.gateway.kit.Mutations;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import io.netty.handler.codec.http2.Http2Error;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +22,8 @@ import java.net.http.HttpResponse;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +126,36 @@ class ProtocolTest {
                 assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
                 assertThat(response.body()).contains("2598");
             }
+        }
+    }
+
+    @Test
+    void anAbandonedRequestIsEndedAtOnceAndCostsASharedConnectionNothing() throws Exception {
+        AtomicBoolean abandoning = new AtomicBoolean(true);
+        Edge waking = new Edge() {
+            @Override
+            public boolean abandons(long arrivedAt) {
+                return abandoning.get();
+            }
+
+            @Override
+            public void submit(Attempt attempt, Consumer<Verdict> done) {
+                edge.submit(attempt, done);
+            }
+        };
+        try (TestGateway woken = new TestGateway(waking);
+                Http1Wire own = new Http1Wire(woken.socket());
+                Http2Wire shared = new Http2Wire(woken.socket(), true)) {
+            own.send(Call.checkout("old"));
+            own.awaitClose();
+            shared.send(Call.checkout("old"));
+            shared.awaitRead();
+            assertThat(shared.resets).containsExactly((int) Http2Error.CANCEL.code());
+
+            abandoning.set(false);
+            shared.send(Call.checkout("fresh"));
+            edge.next().apply(woken);
+            assertThat(orderOf(shared.read())).isEqualTo("fresh");
         }
     }
 

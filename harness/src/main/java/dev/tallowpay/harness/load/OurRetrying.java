@@ -87,8 +87,8 @@ final class OurRetrying implements Retrying {
 
     @Override
     public boolean answered(Outcome outcome, Answer answer, Body body, long now) {
-        if (outcome == Outcome.REFUSED && body.problem.equals(Intention.EXPIRED_UNREAD)) {
-            return intention.expiredUnread(survey, answer.retryAfterMs(), now, lane.random);
+        if (outcome == Outcome.REFUSED && body.problem.equals(Intention.UNREAD)) {
+            return intention.refusedUnread(survey, answer.retryAfterMs(), now, lane.random);
         }
         return intention.answered(outcome, answer.retryAfterMs(), answer.ticket(), now);
     }

@@ -1,0 +1,45 @@
+package dev.tallowpay.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WakingTest {
+    private static final long MILLI = 1_000_000;
+
+    private final Waking waking = new Waking(0);
+
+    /** Reads once a millisecond in one long turn, and counts the reads that are answered. */
+    private long answered(long arrivedMs, long pollMs, long fromMs, long toMs) {
+        return LongStream.range(fromMs, toMs)
+                .filter(now -> !waking.abandons(arrivedMs * MILLI, pollMs * MILLI, now * MILLI))
+                .count();
+    }
+
+    @Test
+    void aBacklogIsAnsweredForAWhileAfterEachPauseAndFreshInputAlways() {
+        assertThat(answered(1_000, 1_000, 5_000, 5_300)).isBetween(50L, 60L);
+        assertThat(answered(5_299, 5_299, 5_300, 5_400)).isEqualTo(100);
+        assertThat(answered(1_000, 5_399, 5_400, 5_410)).isZero();
+
+        assertThat(answered(5_410, 5_410, 9_000, 9_300)).isBetween(50L, 60L);
+    }
+
+    @Test
+    void aLoneRequestIsAnsweredHoweverLongWakingTakes() {
+        answered(1_000, 1_000, 5_000, 5_001);
+
+        assertThat(answered(1_000, 5_100, 5_150, 5_151)).isEqualTo(1);
+    }
+
+    @Test
+    void aLoopThatIsOnlyBusyAbandonsNothingHoweverFarBehindItFalls() {
+        assertThat(answered(0, 0, 1, 5_000)).isEqualTo(4_999);
+    }
+
+    @Test
+    void nothingIsAbandonedThatWaitedOnALinkWhileTheLoopRan() {
+        assertThat(answered(1_000, 4_995, 5_000, 5_300)).isEqualTo(300);
+    }
+}

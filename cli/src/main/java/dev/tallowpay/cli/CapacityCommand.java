@@ -5,7 +5,6 @@ import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.harness.drill.Capacity;
 import dev.tallowpay.harness.drill.CapacityReport;
 import dev.tallowpay.harness.drill.Reports;
-import dev.tallowpay.harness.drill.Summary;
 import dev.tallowpay.harness.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ final class CapacityCommand implements Callable<Integer> {
                 Duration.ofSeconds(holdSeconds),
                 out,
                 System.err::println);
-        System.out.println(Summary.of(report));
+        System.out.println(report.summary());
         System.out.println("Report: " + out.resolve(Reports.JSON));
         return report.verdict().exitCode();
     }

@@ -11,15 +11,11 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "compare", description = "Runs the same drill under each policy, and shows them on one page.")
 final class CompareCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SCENARIO", description = "A shipped scenario, such as ledger-stall, or a YAML file.")
-    private String scenario = "";
-
     @Mixin
-    private RunOptions run = new RunOptions();
+    private ScenarioOptions scenario = new ScenarioOptions();
 
     @Option(
             names = "--policies",
@@ -28,15 +24,12 @@ final class CompareCommand implements Callable<Integer> {
             description = "Which to run. Default: coordinated,naive,resilience4j,netflix.")
     private List<String> labels = new ArrayList<>();
 
-    @Option(names = "--seed", paramLabel = "N", description = "Decides the requests and any drawn faults. Default: 1.")
-    private long seed = 1;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<PolicyName> policies = labels.isEmpty()
                 ? PolicyName.compared()
                 : labels.stream().map(RunOptions::policy).distinct().toList();
-        DrillOptions shared = run.drill(scenario, PolicyName.COORDINATED, seed, null);
+        DrillOptions shared = scenario.drill(PolicyName.COORDINATED, null);
         Comparison comparison = Comparison.run(shared, policies, System.err::println);
         System.out.println();
         System.out.println(TerminalTable.of(comparison.runs()));

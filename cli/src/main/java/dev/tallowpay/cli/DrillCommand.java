@@ -4,7 +4,7 @@ import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Drill;
 import dev.tallowpay.harness.drill.DrillOptions;
 import dev.tallowpay.harness.drill.Reports;
-import dev.tallowpay.harness.drill.Summary;
+import dev.tallowpay.harness.report.Summary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,21 +17,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "drill", description = "Starts a cluster, runs load and faults, and checks the five promises.")
 final class DrillCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SCENARIO", description = "A shipped scenario, such as ledger-stall, or a YAML file.")
-    private String scenario = "";
-
     @Mixin
-    private RunOptions run = new RunOptions();
+    private ScenarioOptions scenario = new ScenarioOptions();
 
     @Option(names = "--policy", paramLabel = "P", description = "coordinated (the default), or one to compare it with.")
     private String policy = "coordinated";
-
-    @Option(names = "--seed", paramLabel = "N", description = "Decides the requests and any drawn faults. Default: 1.")
-    private long seed = 1;
 
     @ArgGroup(exclusive = false, heading = "%nOn several machines, run the same command on each with its own --host:%n")
     private @Nullable Several several;
@@ -58,7 +51,7 @@ final class DrillCommand implements Callable<Integer> {
         DrillOptions.Machine machine = several == null
                 ? null
                 : new DrillOptions.Machine(several.dir, several.host, several.loadHosts, several.startAt);
-        DrillOptions options = run.drill(scenario, RunOptions.policy(policy), seed, machine);
+        DrillOptions options = scenario.drill(RunOptions.policy(policy), machine);
         if (machine != null) {
             Drill.record(options, System.err::println);
             System.out.println(

@@ -5,10 +5,10 @@ import static dev.tallowpay.domain.Decline.Reason.ISSUE_LIMIT_REACHED;
 import static dev.tallowpay.domain.Decline.Reason.REFUND_EXCEEDS_PAYMENT;
 import static dev.tallowpay.domain.Decline.Reason.TOTAL_DIFFERS;
 
+import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Event;
 import dev.tallowpay.domain.Exchange;
-import dev.tallowpay.domain.Ops;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.PricedCheckout;
 import dev.tallowpay.domain.Receipt;
@@ -21,6 +21,7 @@ import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Ops;
 import java.util.function.BiConsumer;
 
 /**
@@ -44,13 +45,13 @@ final class Payments {
                 response.setReceipt(Receipt.newBuilder().setOrderId(orderId).setTotal(total));
 
         if (checkout.hasRejection()) {
-            exchange.write(receipt, Ops.reject(checkout.getRejection()));
+            exchange.write(receipt, Branches.reject(checkout.getRejection()));
         } else if (checkout.getTotal() != total) {
             Decline differs = Decline.newBuilder()
                     .setReason(TOTAL_DIFFERS)
                     .setTotal(checkout.getTotal())
                     .build();
-            exchange.write(receipt, Ops.decline(differs));
+            exchange.write(receipt, Branches.decline(differs));
         } else {
             // A put, unlike an add, spares the merchant's shard a read.
             Mutation refundable = Mutation.newBuilder()
@@ -62,7 +63,7 @@ final class Payments {
                     receipt,
                     accounts.transfer(
                             request.getCaller(), merchant, total, event(Event.Kind.ORDER, orderId), refundable),
-                    Ops.decline(INSUFFICIENT_FUNDS));
+                    Branches.decline(INSUFFICIENT_FUNDS));
         }
     }
 
@@ -82,10 +83,10 @@ final class Payments {
         exchange.write(
                 refunded,
                 reject(Rejection.Reason.ORDER_NOT_SETTLED).addConditions(Ops.missing(refundable.getRow())),
-                Ops.decline(REFUND_EXCEEDS_PAYMENT).addConditions(Ops.atMost(refundable, amount - 1)),
+                Branches.decline(REFUND_EXCEEDS_PAYMENT).addConditions(Ops.atMost(refundable, amount - 1)),
                 accounts.transfer(merchant, shopper, amount, event(Event.Kind.REFUND, orderId))
                         .addMutations(Ops.add(refundable, -amount)),
-                Ops.decline(INSUFFICIENT_FUNDS));
+                Branches.decline(INSUFFICIENT_FUNDS));
     }
 
     void topUp(Exchange exchange) {
@@ -95,7 +96,7 @@ final class Payments {
                 (response, _) -> response.setToppedUp(topUp),
                 accounts.transfer(
                         exchange.request().getCaller(), shopper, topUp.getAmount(), event(Event.Kind.TOP_UP, "")),
-                Ops.decline(ISSUE_LIMIT_REACHED));
+                Branches.decline(ISSUE_LIMIT_REACHED));
     }
 
     /** The merchant's copy of an order. Its number is what has not been refunded yet. */
@@ -108,6 +109,6 @@ final class Payments {
     }
 
     private static Branch.Builder reject(Rejection.Reason reason) {
-        return Ops.reject(Rejection.newBuilder().setReason(reason).build());
+        return Branches.reject(Rejection.newBuilder().setReason(reason).build());
     }
 }

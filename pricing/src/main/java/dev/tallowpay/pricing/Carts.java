@@ -1,17 +1,18 @@
 package dev.tallowpay.pricing;
 
+import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Limits;
-import dev.tallowpay.domain.Ops;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
 import java.util.List;
@@ -34,7 +35,7 @@ final class Carts {
         catalog.lookUp(line.getMerchant(), List.of(line.getSku()), lookup -> {
             switch (lookup) {
                 case Lookup.Failed failed -> exchange.refuse(failed.cause());
-                case Lookup.Unknown unknown -> exchange.write(added, Ops.reject(unknown.rejection()));
+                case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));
                 case Lookup.Prices _ -> {
                     Counter quantity = Ops.row(row(line));
                     Mutation add = Ops.add(quantity, line.getQuantity());
@@ -48,7 +49,7 @@ final class Carts {
                                     .addConditions(Ops.exists(quantity.getRow()))
                                     .addConditions(Ops.atMost(quantity, Limits.MAX_QUANTITY - line.getQuantity()))
                                     .addMutations(add),
-                            Ops.decline(Decline.Reason.CART_FULL));
+                            Branches.decline(Decline.Reason.CART_FULL));
                 }
             }
         });

@@ -1,11 +1,11 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Background;
-import dev.tallowpay.domain.Ops;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;

@@ -3,6 +3,8 @@ package dev.tallowpay.cluster.yaml;
 import dev.tallowpay.cluster.InputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ public final class YamlValue {
     private static final String DECIMAL = DIGITS + "(?:\\.[0-9]{1,30})?";
     private static final Pattern WHOLE = Pattern.compile("[-+]?" + DIGITS);
     private static final Pattern NUMBER = Pattern.compile("[-+]?" + DECIMAL);
+    private static final Pattern SHARE = Pattern.compile("[+]?(" + DECIMAL + ")( ?%)?");
     private static final Pattern DURATION = Pattern.compile("([-+]?" + DECIMAL + ") ?(us|ms|s|m|h)");
 
     private final String source;
@@ -94,7 +97,21 @@ public final class YamlValue {
                 return value;
             }
         }
-        throw expected("a number from " + min + " to " + max);
+        throw expected("a number from " + plain(min) + " to " + plain(max));
+    }
+
+    /** From 0 to 1, written as {@code 0.25} or {@code 25%}. */
+    public double asShare() {
+        Matcher match = SHARE.matcher(asString());
+        if (match.matches()) {
+            double share = decimal(match.group(1))
+                    .movePointLeft(match.group(2) == null ? 0 : 2)
+                    .doubleValue();
+            if (share <= 1) {
+                return share;
+            }
+        }
+        throw expected("a share from 0 to 1, or from 0% to 100%");
     }
 
     /** A length of time with its unit, such as {@code 250us}, {@code 20ms}, {@code 1.5s}, {@code 10m} or {@code 1h}. */
@@ -141,7 +158,7 @@ public final class YamlValue {
 
     public List<YamlValue> asList() {
         if (!(node instanceof SequenceNode sequence)) {
-            throw error("expected a list");
+            throw error("expected a list, as [a, b] or with '- ' before each item");
         }
         return sequence.getValue().stream()
                 .map(item -> new YamlValue(source, path, item))
@@ -180,6 +197,14 @@ public final class YamlValue {
 
     private InputException expected(String what) {
         return error("expected " + what + ", found '" + asString() + "'");
+    }
+
+    /** Rounded down, so that the bound as shown is itself allowed. */
+    private static String plain(double bound) {
+        return BigDecimal.valueOf(bound)
+                .round(new MathContext(4, RoundingMode.DOWN))
+                .stripTrailingZeros()
+                .toPlainString();
     }
 
     private static BigDecimal decimal(String text) {

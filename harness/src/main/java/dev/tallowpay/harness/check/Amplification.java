@@ -1,10 +1,10 @@
 package dev.tallowpay.harness.check;
 
+import dev.tallowpay.harness.check.Ratios.Window;
 import dev.tallowpay.harness.check.Timeline.Count;
 import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,47 +21,6 @@ final class Amplification {
     static final String NAME = "amplification";
 
     private static final double LIMIT = 1.2;
-
-    private static final int LEAST_ORGANIC_CALLS = 1_000;
-
-    /** What was sent to a tier in some steps, and what that is held against. */
-    record Window(int from, int to, long sent, double base) {
-        double ratio() {
-            return sent / base;
-        }
-    }
-
-    /** Every step's window for one tier, and the worst of them. */
-    static final class Ratios {
-        final Steps attempts;
-        final List<Window> windows = new ArrayList<>();
-        final Window worst;
-
-        /** In windows that end after {@code warmSteps}, the base is at least what it was in those steps. */
-        Ratios(Steps attempts, Steps organic, int warmSteps) {
-            this.attempts = attempts;
-            int steps = organic.size();
-            double preFaultRate = warmSteps == 0 ? 0 : (double) organic.sum(0, warmSteps) / warmSteps;
-            for (int step = 0, to = 0, lastFrom = 0; step < steps; step++) {
-                while (to < steps && !wideEnough(organic, step, to)) {
-                    to++;
-                }
-                // Near the end there is no room to widen forwards, so the last full window stands for the rest.
-                int from = wideEnough(organic, step, to) ? step : lastFrom;
-                lastFrom = from;
-                double leastBase = Math.max(1, to > warmSteps ? preFaultRate * (to - from) : 0);
-                windows.add(new Window(
-                        from, to, attempts.sum(from, to), Math.max(leastBase, (double) organic.sum(from, to))));
-            }
-            worst = windows.stream()
-                    .max(Comparator.comparingDouble(Window::ratio))
-                    .orElse(new Window(0, 0, 0, 1));
-        }
-
-        private static boolean wideEnough(Steps organic, int from, int to) {
-            return to - from >= Timeline.STEPS_PER_S && organic.sum(from, to) >= LEAST_ORGANIC_CALLS;
-        }
-    }
 
     /** What would be a breach, had the generator's stalls not been enough to explain it. */
     final Set<String> doubts = new LinkedHashSet<>();

@@ -77,4 +77,9 @@ public record Target(
     private static <T> boolean allows(Set<T> condition, T value) {
         return condition.isEmpty() || condition.contains(value);
     }
+
+    /** Whether it is all of its candidates, whatever happens in the run. */
+    public boolean isFixed() {
+        return role == Role.ANY && pick.equals(Pick.ALL);
+    }
 }

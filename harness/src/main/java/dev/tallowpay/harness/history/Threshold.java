@@ -57,5 +57,8 @@ public record Threshold(
         if (min == null && max == null) {
             throw new IllegalArgumentException("a threshold needs a min or a max");
         }
+        if (min != null && max != null && min > max) {
+            throw new IllegalArgumentException("the min is above the max");
+        }
     }
 }

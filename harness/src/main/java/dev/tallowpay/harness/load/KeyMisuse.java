@@ -15,5 +15,6 @@ public record KeyMisuse(double replayed, double conflicting, double racing) {
         Require.share("the share of replayed keys", replayed);
         Require.share("the share of conflicting keys", conflicting);
         Require.share("the share of racing keys", racing);
+        Require.that(replayed + conflicting + racing <= 1 + 1e-9, "the three shares must not add up to more than 1");
     }
 }

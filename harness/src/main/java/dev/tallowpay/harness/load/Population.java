@@ -17,6 +17,9 @@ public record Population(String name, int devices, Duration patience, Duration d
         Require.between("patience in seconds", patience.toSeconds(), 0, 600);
         Require.positive("patience", patience);
         Require.between("the deadline in milliseconds", deadline.toMillis(), 1, 30_000);
+        Require.that(
+                link.latency().multipliedBy(2).compareTo(deadline) < 0,
+                "with this latency each way, no answer can arrive within the deadline");
     }
 
     /** Devices that run our client library with its defaults. */

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.report;
 
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.check.Report.FaultResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,9 @@ record Chart(
     private static final int MAX_POINTS = 180;
     private static final int GRID_INTERVALS = 4;
     private static final int TIME_INTERVALS = 8;
-    private static final int MAX_LABELLED_FAULTS = 2;
+
+    /** How much of the narrowest chart, in percent, a letter of a fault's name takes. */
+    private static final double LETTER_WIDTH = 1.6;
 
     static Chart linear(String title, Report run, List<Line> lines, String suffix, @Nullable Double limit) {
         double highest = Math.max(highest(lines), Objects.requireNonNullElse(limit, 0.0) * 1.1);
@@ -61,7 +64,7 @@ record Chart(
     Html plot() {
         return Html.of(
                 "%s%s%s<svg viewBox='0 0 1000 1000' preserveAspectRatio='none' overflow='visible'>%s</svg>%s%s",
-                Html.join(run.faults().stream().map(this::shade)),
+                shades(),
                 Html.join(axis.ticks().mapToObj(this::gridLine)),
                 timeLabels(),
                 Html.join(lines.stream().map(this::path)),
@@ -73,15 +76,24 @@ record Chart(
         return Math.max(1, run.series().offeredPerS().length) * run.series().stepS();
     }
 
-    private Html shade(FaultResult fault) {
-        double from = across(fault.startS());
-        double to = across(Objects.requireNonNullElse(fault.endS(), spanS()));
-        Html label = run.faults().size() > MAX_LABELLED_FAULTS
-                ? Html.EMPTY
-                : Html.of("<text class='fault-name' x='%s%%' y='-5'>%s</text>", (from + to) / 2, fault.id());
-        return Html.of(
-                "<rect class='fault' x='%s%%' width='%s%%' height='100%%'><title>%s</title></rect>%s",
-                from, Math.max(0.2, to - from), fault.id() + ": " + fault.kind(), label);
+    /** Each fault is named above its shade, unless that would run into the name before it. */
+    private Html shades() {
+        List<Html> shades = new ArrayList<>();
+        double freeFrom = Double.NEGATIVE_INFINITY;
+        for (FaultResult fault : run.faults()) {
+            double from = across(fault.startS());
+            double to = across(Objects.requireNonNullElse(fault.endS(), spanS()));
+            shades.add(Html.of(
+                    "<rect class='fault' x='%s%%' width='%s%%' height='100%%'><title>%s</title></rect>",
+                    from, Math.max(0.2, to - from), fault.id() + ": " + fault.kind()));
+            double half = LETTER_WIDTH * fault.id().length() / 2;
+            double middle = fault.endS() == null ? from + half : (from + to) / 2;
+            if (middle - half >= freeFrom) {
+                shades.add(Html.of("<text class='fault-name' x='%s%%' y='-5'>%s</text>", middle, fault.id()));
+                freeFrom = middle + half;
+            }
+        }
+        return Html.join(shades.stream());
     }
 
     private Html gridLine(double value) {

@@ -5,7 +5,6 @@ import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Status;
 import dev.tallowpay.rpc.Tier;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -13,22 +12,19 @@ import java.util.stream.Collectors;
 /** The few figures by which a run is told apart from another. With several faults, each is the worst. */
 record Headline(Report run) {
     String recovery() {
-        List<FaultResult> ended =
-                run.faults().stream().filter(fault -> fault.endS() != null).toList();
-        if (ended.isEmpty()) {
-            return Text.NONE;
-        }
-        return seconds(ended.stream()
-                .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY))
-                .max()
-                .orElseThrow());
+        return run.faults().stream()
+                .map(Headline::recoveryS)
+                .max(Double::compare)
+                .map(Headline::seconds)
+                .orElse(Text.NONE);
     }
 
     static String recovery(FaultResult fault) {
-        if (fault.recoveryS() == null) {
-            return fault.endS() == null ? Text.NONE : seconds(Double.POSITIVE_INFINITY);
-        }
-        return seconds(fault.recoveryS());
+        return seconds(recoveryS(fault));
+    }
+
+    private static double recoveryS(FaultResult fault) {
+        return Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY);
     }
 
     private static String seconds(double seconds) {

@@ -53,18 +53,30 @@ public final class ReportPage {
                 """
                 <header><p class="kicker">Tallowpay drill</p>
                 <h1>%s <span class="quiet">under</span> %s %s</h1>
-                <p class="quiet">%s</p>%s<div class="tiles">%s</div></header>""",
+                <p class="quiet">%s</p>%s%s<div class="tiles">%s</div></header>""",
                 run.scenario(),
                 run.policy(),
                 Html.badge(run.verdict()),
                 headline.setting(),
+                brokenNotice(),
                 voidNotices(run),
                 Html.join(tiles.stream()));
     }
 
+    /** Some of these are far down the page. */
+    private Html brokenNotice() {
+        List<String> names = run.findings().stream()
+                .filter(finding -> finding.status() == Status.BROKEN)
+                .map(Finding::name)
+                .toList();
+        return names.isEmpty()
+                ? Html.EMPTY
+                : Html.of("<p class='notice broken'>Broken: %s</p>", String.join("; ", names));
+    }
+
     static Html voidNotices(Report run) {
-        return Html.join(run.voidCauses().stream()
-                .map(cause -> Html.of("<p class='notice'>This run proves nothing: %s</p>", cause)));
+        String lead = run.verdict() == Report.Verdict.VOID ? "This run proves nothing" : "Also";
+        return Html.join(run.voidCauses().stream().map(cause -> Html.of("<p class='notice'>%s: %s</p>", lead, cause)));
     }
 
     private static Html tile(String figure, String meaning) {
@@ -141,7 +153,8 @@ public final class ReportPage {
                 figure("Generator lag, p99", Text.millis(run.generatorLagP99Ms())),
                 figure("Generator CPU an attempt", Text.count(run.generatorCpuUsPerAttempt()) + " µs"));
         Stream<Html> background = run.backgroundCalls().entrySet().stream()
-                .map(calls -> figure("Calls for " + calls.getKey(), Text.count((double) calls.getValue())));
+                .map(calls ->
+                        figure("Calls for " + calls.getKey().replace('_', ' '), Text.count((double) calls.getValue())));
         return Html.of("<dl>%s</dl>", Html.join(Stream.concat(fixed, background)));
     }
 

@@ -152,11 +152,18 @@ final class FaultReader {
                         .map(YamlValue::asDuration)
                         .orElse(Severity.DEFAULT.delay()),
                 only(map, "step", kind, kind == FaultKind.CLOCK_STEP)
-                        .map(YamlValue::asSignedDuration)
+                        .map(FaultReader::step)
                         .orElse(Severity.DEFAULT.clockStep()),
                 only(map, "cpu", kind, kind == FaultKind.CPU_STARVATION)
                         .map(share -> share.asDouble(0.01, 0.95))
                         .orElse(Severity.DEFAULT.cpuShare()));
+    }
+
+    private static Duration step(YamlValue value) {
+        if (value.asSignedDuration().isZero()) {
+            throw value.error("must not be zero");
+        }
+        return value.asSignedDuration();
     }
 
     private Link link(YamlMap map, FaultKind kind) {
@@ -169,7 +176,12 @@ final class FaultReader {
             return new Link(Link.EVERYONE.nodes(), true, direction);
         }
         if (peer.get().isMap()) {
-            return new Link(peer.map(targets::read), false, direction);
+            Target peers = targets.read(peer.get());
+            Target victims = targets.read(map.required("target"));
+            if (victims.isFixed() && victims.candidates(slots).containsAll(peers.candidates(slots))) {
+                throw peer.get().error("all of these are in the target too, so no link lies between them");
+            }
+            return new Link(Optional.of(peers), false, direction);
         }
         if (!peer.get().asString().equals("clients")) {
             throw peer.get().error("expected 'clients', or nodes such as {tier: pricing}");

@@ -33,7 +33,7 @@ record Fields(YamlMap map) {
     }
 
     double share(String key, double standard) {
-        return number(key, 1, standard);
+        return map.optional(key).map(YamlValue::asShare).orElse(standard);
     }
 
     double number(String key, double max, double standard) {

@@ -59,10 +59,17 @@ final class TargetReader {
                 map.optional("count")
                         .map(count -> OptionalInt.of(count.asInt(1, 100_000)))
                         .orElse(OptionalInt.empty()),
-                map.optional("share").map(share -> share.asDouble(0.001, 1)).orElse(1.0),
+                map.optional("share").map(TargetReader::share).orElse(1.0),
                 map.optional("pick")
                         .map(order -> order.asEnum(Order.class) == Order.BUSIEST)
                         .orElse(false));
+    }
+
+    private static double share(YamlValue value) {
+        if (value.asShare() == 0) {
+            throw value.error("must be above 0");
+        }
+        return value.asShare();
     }
 
     private static String owner(YamlValue value) {

@@ -18,15 +18,17 @@ final class ThresholdReader {
 
     static List<Threshold> read(YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates) {
         return root.optional("thresholds").map(YamlValue::asList).orElse(List.of()).stream()
-                .map(value -> threshold(value, workload, faults, rates))
+                .map(value -> threshold(value, root, workload, faults, rates))
                 .toList();
     }
 
-    private static Threshold threshold(YamlValue value, Workload workload, List<FaultPlan> faults, Rates rates) {
+    private static Threshold threshold(
+            YamlValue value, YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates) {
         Fields fields =
                 Fields.of(value, "metric", "min", "max", "stream", "population", "kind", "during", "from", "to");
         YamlMap map = fields.map();
         Threshold.Metric metric = map.required("metric").asEnum(Threshold.Metric.class);
+        requireMeasurable(map, metric, root, faults);
         double durationS = workload.duration().toMillis() / 1e3;
         Double fromS = seconds(map, "from");
         Double toS = seconds(map, "to");
@@ -57,10 +59,37 @@ final class ThresholdReader {
                 toS));
     }
 
+    private static void requireMeasurable(YamlMap map, Threshold.Metric metric, YamlMap root, List<FaultPlan> faults) {
+        String needed = switch (metric) {
+            case RECOVERY_S -> faults.isEmpty() ? "a fault" : "";
+            case RESTARTS -> root.has("supervisor") ? "" : "a supervisor";
+            case SCALING_MOVES -> root.has("autoscaler") ? "" : "an autoscaler";
+            default -> "";
+        };
+        if (!needed.isEmpty()) {
+            throw map.required("metric").error("can be measured only in a scenario with " + needed);
+        }
+        List<String> ignored = switch (metric) {
+            case RECOVERY_S -> List.of("stream", "population", "kind", "from", "to");
+            case RESTARTS, SCALING_MOVES, MEMORY_GROWTH ->
+                List.of("stream", "population", "kind", "from", "to", "during");
+            default -> List.of();
+        };
+        for (String key : ignored) {
+            if (map.has(key)) {
+                throw map.required(key)
+                        .error("does not apply to " + map.required("metric").asString());
+            }
+        }
+    }
+
     private static @Nullable Double bound(YamlMap map, String key, Threshold.Metric metric, Rates rates) {
         return map.optional(key)
-                .map(value ->
-                        metric == Threshold.Metric.GOODPUT_PER_S ? rates.perSecond(value) : value.asDouble(0, 1e12))
+                .map(value -> switch (metric) {
+                    case GOODPUT_PER_S -> rates.perSecond(value);
+                    case GOOD_SHARE, FINISHED_SHARE, APPLIED_SHARE, REFUSED_SHARE, UNKNOWN_SHARE -> value.asShare();
+                    default -> value.asDouble(0, 1e12);
+                })
                 .orElse(null);
     }
 

@@ -66,6 +66,13 @@ class ScenarioReaderTest {
     }
 
     @Test
+    void aShareMayBeAPercentage() throws IOException {
+        Scenario scenario = read(LOAD + "duration: 5s\nthresholds: [{metric: good_share, min: 99.5%, max: 1}]");
+
+        assertThat(scenario.thresholds().apply(1).getFirst().min()).isEqualTo(0.995);
+    }
+
+    @Test
     void pulsesAreSpelledOutAndTheRunOutlastsThem() throws IOException {
         Scenario scenario = read(LOAD
                 + "faults: [{kind: freeze, target: {tier: ledger}, at: 5s, for: 1s, repeat: {times: 3, every: 4s}}]");
@@ -131,6 +138,15 @@ class ScenarioReaderTest {
             thresholds: [{metric: p99_ms, max: 5, stream: none}] | there is no 'none'
             thresholds: [{metric: p99_ms, max: 5, from: 40s}] | within the run
             populations: {few: {devices: 0}} | devices must be between
+            thresholds: [{metric: good_share, min: 99}] | a share from 0 to 1, or from 0% to 100%
+            thresholds: [{metric: p99_ms, min: 9, max: 5}] | the min is above the max
+            thresholds: [{metric: restarts, max: 0}] | only in a scenario with a supervisor
+            thresholds: [{metric: recovery_s, max: 1}] | only in a scenario with a fault
+            thresholds: [{metric: memory_growth, max: 1, from: 2s}] | does not apply to memory_growth
+            faults: [{kind: drop, target: {tier: ledger}, peer: {name: ledger-0}, at: 5s, for: 1s}] | no link lies
+            faults: [{kind: clock_step, step: 0s, target: {}, at: 5s, for: 1s}] | must not be zero
+            populations: {far: {latency: 1s}} | no answer can arrive
+            retry_share: {ledger: 5} | from 0 to 0.1666, found
             topology: enormous | enormous
             fault: [] | unknown key 'fault'
             """)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.state.Build;
 import java.io.IOException;
@@ -172,7 +173,7 @@ class ReplicaTest {
     @Test
     void aCrowdOfLargeReadsIsAnsweredOnlyAsFarAsThereIsMemory() {
         TestReplica leader = shard.leader();
-        shard.ask(Build.transaction("shopper:bob", Build.applying(Build.append(0, Build.text("x".repeat(100_000))))));
+        shard.ask(Build.transaction("shopper:bob", Build.applying(Ops.append(0, Build.text("x".repeat(100_000))))));
         StoreRequest page = Build.query("shopper:bob", Build.page(0, 0, 1));
 
         List<Reply> replies = join(leader.onLoop(() -> IntStream.range(0, 1_000)

@@ -1,18 +1,18 @@
 package dev.tallowpay.store.state;
 
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.append;
+import static dev.tallowpay.store.api.Ops.fewerRows;
+import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.acknowledge;
-import static dev.tallowpay.store.state.Build.add;
-import static dev.tallowpay.store.state.Build.append;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.closeKey;
 import static dev.tallowpay.store.state.Build.declining;
 import static dev.tallowpay.store.state.Build.deliver;
-import static dev.tallowpay.store.state.Build.fewerRows;
 import static dev.tallowpay.store.state.Build.ownersOn;
 import static dev.tallowpay.store.state.Build.page;
 import static dev.tallowpay.store.state.Build.pull;
 import static dev.tallowpay.store.state.Build.query;
-import static dev.tallowpay.store.state.Build.scan;
 import static dev.tallowpay.store.state.Build.send;
 import static dev.tallowpay.store.state.Build.tail;
 import static dev.tallowpay.store.state.Build.text;

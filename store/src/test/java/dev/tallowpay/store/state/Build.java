@@ -2,7 +2,6 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Branch;
-import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.KeyRef;
@@ -22,7 +21,7 @@ import dev.tallowpay.store.api.Transaction;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Short ways to write the store's requests. */
+/** Short ways to write the store's requests, beside those in {@link dev.tallowpay.store.api.Ops}. */
 public final class Build {
     private Build() {}
 
@@ -42,34 +41,6 @@ public final class Build {
 
     public static Counter total(int number, long initial) {
         return Counter.newBuilder().setTotal(number).setInitial(initial).build();
-    }
-
-    public static Counter rowCounter(String row) {
-        return Counter.newBuilder().setRow(row).build();
-    }
-
-    public static Condition atLeast(Counter counter, long min) {
-        return Condition.newBuilder()
-                .setInRange(Condition.InRange.newBuilder().setCounter(counter).setMin(min))
-                .build();
-    }
-
-    public static Condition fewerRows(String prefix, int than) {
-        return Condition.newBuilder()
-                .setFewerRows(Condition.FewerRows.newBuilder().setPrefix(prefix).setThan(than))
-                .build();
-    }
-
-    public static Mutation add(Counter counter, long delta) {
-        return Mutation.newBuilder()
-                .setAdd(Mutation.Add.newBuilder().setCounter(counter).setDelta(delta))
-                .build();
-    }
-
-    public static Mutation append(int feed, ByteString entry) {
-        return Mutation.newBuilder()
-                .setAppend(Mutation.Append.newBuilder().setFeed(feed).setValue(entry))
-                .build();
     }
 
     public static Mutation put(String row, ByteString value, long number, boolean publish) {
@@ -132,13 +103,6 @@ public final class Build {
 
     public static Read count(Counter counter) {
         return Read.newBuilder().setCounter(counter).build();
-    }
-
-    public static Read scan(String prefix, String after, int limit) {
-        return Read.newBuilder()
-                .setScan(
-                        Read.Scan.newBuilder().setPrefix(prefix).setAfter(after).setLimit(limit))
-                .build();
     }
 
     public static Read page(int feed, long after, int limit) {

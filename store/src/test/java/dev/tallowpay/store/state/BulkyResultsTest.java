@@ -1,12 +1,12 @@
 package dev.tallowpay.store.state;
 
-import static dev.tallowpay.store.state.Build.add;
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.closeKey;
 import static dev.tallowpay.store.state.Build.lookUpKey;
 import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.put;
-import static dev.tallowpay.store.state.Build.scan;
 import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;

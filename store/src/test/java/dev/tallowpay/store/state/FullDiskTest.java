@@ -1,7 +1,7 @@
 package dev.tallowpay.store.state;
 
-import static dev.tallowpay.store.state.Build.add;
-import static dev.tallowpay.store.state.Build.append;
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.append;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.page;
 import static dev.tallowpay.store.state.Build.text;

@@ -1,9 +1,9 @@
 package dev.tallowpay.store.state;
 
+import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.delete;
 import static dev.tallowpay.store.state.Build.put;
-import static dev.tallowpay.store.state.Build.scan;
 import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,16 +1,16 @@
 package dev.tallowpay.store.state;
 
-import static dev.tallowpay.store.state.Build.add;
-import static dev.tallowpay.store.state.Build.append;
-import static dev.tallowpay.store.state.Build.atLeast;
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.append;
+import static dev.tallowpay.store.api.Ops.atLeast;
+import static dev.tallowpay.store.api.Ops.fewerRows;
+import static dev.tallowpay.store.api.Ops.row;
+import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.count;
 import static dev.tallowpay.store.state.Build.delete;
-import static dev.tallowpay.store.state.Build.fewerRows;
 import static dev.tallowpay.store.state.Build.page;
 import static dev.tallowpay.store.state.Build.put;
 import static dev.tallowpay.store.state.Build.query;
-import static dev.tallowpay.store.state.Build.rowCounter;
-import static dev.tallowpay.store.state.Build.scan;
 import static dev.tallowpay.store.state.Build.send;
 import static dev.tallowpay.store.state.Build.tail;
 import static dev.tallowpay.store.state.Build.text;
@@ -123,7 +123,7 @@ final class RandomRequests {
     }
 
     private Counter counter() {
-        Counter counter = random.nextBoolean() ? total(number(), 0) : rowCounter(name());
+        Counter counter = random.nextBoolean() ? total(number(), 0) : row(name());
         return counter.toBuilder().setInitial(any(NUMBERS)).build();
     }
 

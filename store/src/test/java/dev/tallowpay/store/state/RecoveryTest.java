@@ -1,6 +1,6 @@
 package dev.tallowpay.store.state;
 
-import static dev.tallowpay.store.state.Build.add;
+import static dev.tallowpay.store.api.Ops.add;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.lookUpKey;
 import static dev.tallowpay.store.state.Build.once;

@@ -1,8 +1,8 @@
 package dev.tallowpay.store.state;
 
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.append;
 import static dev.tallowpay.store.state.Build.acknowledge;
-import static dev.tallowpay.store.state.Build.add;
-import static dev.tallowpay.store.state.Build.append;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.deliver;
 import static dev.tallowpay.store.state.Build.once;

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state.bench;
 
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
@@ -122,7 +123,7 @@ public final class StateBenchmark {
         byte[] head = state.read(Build.query(merchant, Build.page(0, 0, 0)).toByteArray(), index);
         long length = StoreResponse.parseFrom(head).getFindings().getFound(0).getNumber();
         timeRead("a balance", () -> Build.query(traffic.shopper(), Build.count(Build.total(0, 0))));
-        timeRead("a cart", () -> Build.query(traffic.shopper(), Build.scan("c", "", 100)));
+        timeRead("a cart", () -> Build.query(traffic.shopper(), Ops.scan("c", "", 100)));
         timeRead("a shopper's events", () -> Build.query(traffic.shopper(), Build.page(0, 0, 100)));
         timeRead(
                 "any 100 of " + length + " events",

@@ -1,17 +1,17 @@
 package dev.tallowpay.store.state.bench;
 
-import static dev.tallowpay.store.state.Build.add;
-import static dev.tallowpay.store.state.Build.append;
+import static dev.tallowpay.store.api.Ops.add;
+import static dev.tallowpay.store.api.Ops.append;
+import static dev.tallowpay.store.api.Ops.atLeast;
+import static dev.tallowpay.store.api.Ops.fewerRows;
+import static dev.tallowpay.store.api.Ops.row;
+import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.applying;
-import static dev.tallowpay.store.state.Build.atLeast;
 import static dev.tallowpay.store.state.Build.declining;
 import static dev.tallowpay.store.state.Build.delete;
 import static dev.tallowpay.store.state.Build.deliver;
-import static dev.tallowpay.store.state.Build.fewerRows;
 import static dev.tallowpay.store.state.Build.ownersOn;
 import static dev.tallowpay.store.state.Build.put;
-import static dev.tallowpay.store.state.Build.rowCounter;
-import static dev.tallowpay.store.state.Build.scan;
 import static dev.tallowpay.store.state.Build.send;
 import static dev.tallowpay.store.state.Build.text;
 import static dev.tallowpay.store.state.Build.total;
@@ -83,12 +83,12 @@ final class Traffic {
         return transaction(
                 shopper(),
                 key,
-                applying(add(rowCounter(line), 1))
+                applying(add(row(line), 1))
                         .addConditions(Condition.newBuilder().setRowMissing(line))
                         .addConditions(fewerRows("c", 100)),
-                applying(add(rowCounter(line), 1))
+                applying(add(row(line), 1))
                         .addConditions(Condition.newBuilder().setRowExists(line))
-                        .addConditions(atLeast(rowCounter(line), 0)));
+                        .addConditions(atLeast(row(line), 0)));
     }
 
     /** The next credits from another shard's checkouts. */

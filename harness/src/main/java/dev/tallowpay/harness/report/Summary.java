@@ -1,10 +1,9 @@
-package dev.tallowpay.harness.drill;
+package dev.tallowpay.harness.report;
 
 import dev.tallowpay.harness.check.Finding;
 import dev.tallowpay.harness.check.Report;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** A report as text for a terminal: limit, measurement and verdict of each check. */
 public final class Summary {
@@ -28,8 +27,8 @@ public final class Summary {
                             .formatted(
                                     fault.id(),
                                     fault.startS(),
-                                    seconds(fault.recoveryS()),
-                                    percent(fault.checkoutsFinishedShare()),
+                                    Headline.recovery(fault),
+                                    Text.share(fault.checkoutsFinishedShare()),
                                     fault.checkouts(),
                                     fault.refusalP99Ms(),
                                     100 * fault.timeoutShare()));
@@ -41,38 +40,17 @@ public final class Summary {
         return text.toString();
     }
 
-    public static String of(CapacityReport report) {
-        StringBuilder text = new StringBuilder(findings(report.history().findings()));
-        text.append("%nCapacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
-                .formatted(
-                        report.held().offeredPerS(),
-                        report.cores(),
-                        report.held().p50Ms(),
-                        report.held().p99Ms(),
-                        report.serverCpuUsPerRequest()));
-        report.cpuUsPerRequestByTier().forEach((tier, micros) -> text.append(", %s %.1f".formatted(tier, micros)));
-        return text.append(LINE)
-                .append(verdict(report.verdict(), report.voidCauses()))
-                .toString();
-    }
-
-    static String seconds(@Nullable Double seconds) {
-        return seconds == null ? "never" : "%.1f s".formatted(seconds);
-    }
-
-    static String percent(@Nullable Double share) {
-        return share == null ? "none" : "%.1f%%".formatted(100 * share);
-    }
-
-    static String label(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
-    }
-
-    private static String findings(List<Finding> findings) {
+    public static String findings(List<Finding> findings) {
         StringBuilder text = new StringBuilder(LINE);
         for (Finding finding : findings) {
             text.append("%-8s %s%n%8s   limit:    %s%n%8s   measured: %s%n"
-                    .formatted(label(finding.status()), finding.name(), "", finding.limit(), "", finding.measured()));
+                    .formatted(
+                            finding.status().name().toLowerCase(Locale.ROOT),
+                            finding.name(),
+                            "",
+                            finding.limit(),
+                            "",
+                            finding.measured()));
             finding.evidence().stream()
                     .flatMap(String::lines)
                     .limit(40)
@@ -81,9 +59,9 @@ public final class Summary {
         return text.toString();
     }
 
-    private static String verdict(Report.Verdict verdict, List<String> voidCauses) {
+    public static String verdict(Report.Verdict verdict, List<String> voidCauses) {
         StringBuilder text = new StringBuilder();
         voidCauses.forEach(cause -> text.append("Void: ").append(cause).append(LINE));
-        return text.append("Verdict: ").append(label(verdict)).toString();
+        return text.append("Verdict: ").append(Text.label(verdict)).toString();
     }
 }

@@ -1,11 +1,6 @@
-package dev.tallowpay.domain;
+package dev.tallowpay.store.api;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.store.api.Branch;
-import dev.tallowpay.store.api.Condition;
-import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Mutation;
-import dev.tallowpay.store.api.Read;
 
 /** The parts of a store transaction, spelled so that a business rule reads as one. */
 public final class Ops {
@@ -58,19 +53,5 @@ public final class Ops {
                 .setScan(
                         Read.Scan.newBuilder().setPrefix(prefix).setAfter(after).setLimit(limit))
                 .build();
-    }
-
-    /** Settles the key without effect. */
-    public static Branch.Builder decline(Decline.Reason reason) {
-        return decline(Decline.newBuilder().setReason(reason).build());
-    }
-
-    public static Branch.Builder decline(Decline decline) {
-        return Branch.newBuilder().setAction(Branch.Action.DECLINE).setResult(decline.toByteString());
-    }
-
-    /** Turns this attempt down and leaves the key open. A settled key still gets its first result. */
-    public static Branch.Builder reject(Rejection rejection) {
-        return Branch.newBuilder().setAction(Branch.Action.ABSTAIN).setResult(rejection.toByteString());
     }
 }

@@ -104,6 +104,9 @@ public final class SurgeHold {
     /** The usual rate of all the servers when the hold began; 0 if there is no hold. */
     private double heldRate;
 
+    /** How many servers had a part in that rate. */
+    private int sharers;
+
     /** The requests missing are {@code heldRate} for the time since {@code dueFrom}, less those that {@code came}. */
     private long dueFrom;
 
@@ -167,7 +170,7 @@ public final class SurgeHold {
 
     /** How much of the traffic is this server's own, and will not leave when a silent one is back. */
     double ownPart() {
-        return heldRate == 0 || demand == 0 ? 1 : Math.min(1, heldRate / servers / demand);
+        return heldRate == 0 || demand == 0 ? 1 : Math.min(1, heldRate / sharers / demand);
     }
 
     /** Says nothing while no requests arrive: to the others, that is the silence. */
@@ -178,7 +181,10 @@ public final class SurgeHold {
             demand = demand == 0 ? latest : (demand + latest) / 2;
             publish(0, now);
         }
-        others.values().removeIf(heard -> now - heard.at > LONGEST_LATE_NANOS);
+        // Another server has left only if it stayed silent while this one was not.
+        if (lastReadAt - steadySince > STEADY_NANOS) {
+            others.values().removeIf(heard -> lastReadAt - heard.at > LONGEST_LATE_NANOS);
+        }
         for (Heard heard : others.values()) {
             long silence = now - heard.at;
             if (heard.report.usual > 0 && silence > PAUSE_NANOS && silence < 2 * PAUSE_NANOS) {
@@ -210,11 +216,12 @@ public final class SurgeHold {
             // It has also forgotten which requests were turned away, and their retries will look new.
             lastReadAt = clock.nanos() - LONGEST_LATE_NANOS;
             hold(usualTotal, LONGEST_LATE_NANOS, clock.nanos());
+            sharers = servers;
         }
     }
 
     private void silenceEnded(long nanos, long now) {
-        double rate = heldRate > 0 ? heldRate / servers : usual.perSecond(lastReadAt);
+        double rate = heldRate > 0 ? heldRate / sharers : usual.perSecond(lastReadAt);
         if (rate * nanos / 1e9 < LEAST_MISSING) {
             return;
         }
@@ -238,12 +245,13 @@ public final class SurgeHold {
         }
         if (!holding(now)) {
             heldRate = total;
+            sharers = 1 + others.size();
             dueFrom = now;
             came = -unreported(now);
             mayBePause = true;
         }
         if (brief) {
-            dueFrom -= silenceNanos / servers;
+            dueFrom -= silenceNanos / sharers;
         } else {
             // Callers who have failed over may come twice, so what the others have seen meanwhile does not count.
             dueFrom -= Math.max(0, Math.min(silenceNanos, LONGEST_LATE_NANOS) - missingNanos(now));
@@ -285,7 +293,7 @@ public final class SurgeHold {
     }
 
     private void publish(long silenceNanos, long now) {
-        toOthers.accept(new Report(arrivals, demand, heldRate > 0 ? heldRate / servers : steady(), silenceNanos));
+        toOthers.accept(new Report(arrivals, demand, heldRate > 0 ? heldRate / sharers : steady(), silenceNanos));
         arrivals = 0;
         liveArrivals = 0;
         reportedAt = now;
@@ -296,7 +304,7 @@ public final class SurgeHold {
             return;
         }
         double theirs = 0;
-        int unheard = servers - 1;
+        int unheard = sharers - 1;
         for (Heard heard : others.values()) {
             if (heard.fresh(now)) {
                 theirs += heard.report.demand;
@@ -304,10 +312,10 @@ public final class SurgeHold {
             }
         }
         // Servers that were silent together come back together, before they have heard from each other.
-        theirs += now - steadySince < INTRODUCTION_NANOS ? unheard * heldRate / servers : 0;
+        theirs += now - steadySince < INTRODUCTION_NANOS ? Math.max(0, unheard) * heldRate / sharers : 0;
         double leastOrganic = heldRate * (1 - CHANCE / Math.sqrt(Math.max(LEAST_WINDOW, heldRate)));
         double rate = BOUND * leastOrganic * (theirs == 0 ? 1 : demand / (demand + theirs));
-        allowance.adjust(rate, 1.5 * Math.sqrt(rate), now);
+        allowance.adjust(rate, Math.sqrt(rate), now);
     }
 
     private double steady() {

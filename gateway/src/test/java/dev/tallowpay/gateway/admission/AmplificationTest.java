@@ -95,6 +95,7 @@ class AmplificationTest {
         assertThat(Math.max(figures.atGateways(), figures.behindGateways()))
                 .as("%s under %s: %s", load, mishaps, figures)
                 .isLessThanOrEqualTo(1.2);
+        assertThat(figures.servedAfterwards()).as("%s under %s", load, mishaps).isGreaterThan(0.98);
         return figures;
     }
 }

@@ -41,8 +41,9 @@ final class Simulation {
      * @param finished of our client's calls that began during a fault, the share that was applied
      * @param meanWaitS how long those took
      * @param greetings the worst window of questions for room, answered or not
+     * @param servedAfterwards of our client's calls that began over 2 s after the faults, the share that needed no retry
      */
-    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS, double greetings) {}
+    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS, double greetings, double servedAfterwards) {}
 
     /** Faults start no sooner. */
     static final int CALM_S = 10;
@@ -61,6 +62,7 @@ final class Simulation {
     private final SplittableRandom random;
     private final EdgeBench bench;
     private final Trickle capacity;
+    private final double lastEndS;
     private final int steps;
     private final int[] organic;
     private final int[] ourOrganic;
@@ -70,6 +72,8 @@ final class Simulation {
     private int hit;
     private int finished;
     private long waited;
+    private int afterwards;
+    private int servedAfterwards;
 
     Simulation(Load load, List<Mishap> mishaps, long seed) {
         this.load = load;
@@ -77,7 +81,7 @@ final class Simulation {
         random = new SplittableRandom(seed);
         bench = new EdgeBench(load.gateways);
         capacity = new Trickle(1.5 * load.perSecond, 0.05 * load.perSecond, 0);
-        double lastEndS = mishaps.stream().mapToDouble(Mishap::toS).max().orElseThrow();
+        lastEndS = mishaps.stream().mapToDouble(Mishap::toS).max().orElseThrow();
         steps = STEPS_PER_S * ((int) lastEndS + load.patienceS + 3);
         organic = new int[steps + 1];
         ourOrganic = new int[steps + 1];
@@ -98,7 +102,8 @@ final class Simulation {
                 worstWindow(passedOn, organic, 0),
                 (double) finished / hit,
                 (double) waited / finished / SECOND,
-                worstWindow(greetings, ourOrganic, calmPerStep));
+                worstWindow(greetings, ourOrganic, calmPerStep),
+ (double) servedAfterwards / afterwards);
     }
 
     private void schedule(Mishap mishap) {
@@ -213,11 +218,13 @@ final class Simulation {
         private final long key = random.nextLong();
         private final long began = bench.nanos();
         private final boolean metFault = mishaps.stream().anyMatch(each -> each.hits(0, began));
+        private final boolean beganAfterwards = began > (lastEndS + 2) * SECOND;
         private final Intention intention = new Intention(
                 true, load.gateways, random.nextInt(load.gateways), began, BUDGET, load.patienceS * SECOND);
 
         Device() {
             hit += metFault ? 1 : 0;
+            afterwards += beganAfterwards ? 1 : 0;
         }
 
         void send() {
@@ -241,6 +248,7 @@ final class Simulation {
                         if (verdict == null) {
                             next(intention.silent(survey(now + Survey.OVERDUE_NANOS), bench.nanos(), random));
                         } else if (verdict.reply() instanceof Reply.Answer) {
+                            servedAfterwards += beganAfterwards && intention.number() == 1 ? 1 : 0;
                             finished += metFault ? 1 : 0;
                             waited += metFault ? bench.nanos() - began : 0;
                         } else {
@@ -313,12 +321,12 @@ final class Simulation {
             }
         }
 
-        /** Negative if it never arrives, or is hung up on unread. */
+        /** Negative if it never arrives, or is dismissed without a ticket after a long pause, which comes to the same. */
         private long arrival(int gateway, long now) {
             Mishap freeze = active(Kind.FREEZE, gateway, now);
             Mishap hold = active(Kind.HOLD, gateway, now);
             Mishap delay = active(Kind.DELAY, gateway, now);
-            if (freeze != null && freeze.to(gateway) - now > BUDGET) {
+            if (freeze != null && freeze.to(gateway) - freeze.from() > BUDGET) {
                 return -1;
             }
             if (hold != null) {

@@ -6,7 +6,7 @@ The gateway tier passed 1.2x in eight cases of the fault matrix (up to 1.28x), i
 book ignored devices that had met silence and would return at random.
 
 A drill takes minutes and shows one case. So we first wrote `Simulation`: the real `Intention` against real edges in virtual time, with models of the network and of the inner
-tiers, judged by the promise's windows. A storm is one fault behind the gateways and one at them, within 10 s, on 1 to 9 gateways at 2,000 to 6,000 calls/s. It takes half a CPU-second.
+tiers, judged by the promise's windows. A storm is one fault behind the gateways and one at them, within 10 s, on 1 to 8 gateways (9 in place of 8 for the old code) at 2,000 to 6,000 calls/s. It takes half a CPU-second.
 
 The code as it was broke the bound at the gateways in **54 of 200 storms**, and behind them in **55**. The matrix had never shown the second, because at its rates chance is small
 and its crowd is all ours. There were five causes, not one:
@@ -30,7 +30,7 @@ Two gateways, 4,000 calls/s, one seed. Shares are of the calls that began during
 |---|--:|--:|--:|--:|--:|
 | Return over 75 to 100 s (before) | 54, 55 of 200 | 38% | 35% | 71% | 1.43x |
 | A fixed reserve: book 0.155, return over 285 s | 0, 0 of 400 | 10% | 9% | 60% | 1.24x |
-| **Ask for room** | STORMS | 81% | 34% | 99.9% | 1.18x |
+| **Ask for room** | 0, 0 of 600 | 77% | 33% | 99.8% | 1.18x |
 
 **The fixed reserve** was built first, in the commit "Keep one account of what will come back, and one hold after a silence". It needs no protocol, and on real processes it held
 the bound in all 13 matrix cases that we ran, the eight among them. But it loses nine callers in ten to any outage of all gateways, and a test of finished shares had to be

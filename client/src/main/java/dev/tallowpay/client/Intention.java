@@ -32,6 +32,7 @@ public final class Intention {
     private long dueAt;
     private @Nullable String ticket;
     private boolean greetsFirst;
+    private double lastSpanShare = 1;
 
     /** When to send if the greeting cannot tell whether there is room: the same draw, on the span that needs no asking. */
     private long unaskedAt;
@@ -146,17 +147,18 @@ public final class Intention {
     public boolean greeted(Welcome welcome, long now, RandomGenerator random) {
         if (welcome == Welcome.NO_ROOM || welcome == Welcome.NONE) {
             gateway = anotherGateway(random);
-            return greetLater(1, now, random);
+            return greetLater(Math.min(1, 2 * lastSpanShare), now, random);
         }
         greetsFirst = false;
         dueAt = welcome == Welcome.ROOM || unaskedAt - now < 0 ? now : unaskedAt;
         return giveUpAt - dueAt > 0;
     }
 
-    private boolean greetLater(double silentShare, long now, RandomGenerator random) {
+    private boolean greetLater(double spanShare, long now, RandomGenerator random) {
         double asking = RetryPlan.askingSpanShare(giveUpAt - now);
-        OptionalLong wait = RetryPlan.afterSilence(silentShare * asking, giveUpAt - now, random);
+        OptionalLong wait = RetryPlan.afterSilence(spanShare * asking, giveUpAt - now, random);
         greetsFirst = true;
+        lastSpanShare = spanShare;
         ticket = null;
         failedConnects = 0;
         dueAt = now + wait.orElse(0);

@@ -43,7 +43,13 @@ final class Simulation {
      * @param greetings the worst window of questions for room, answered or not
      * @param servedAfterwards of our client's calls that began over 2 s after the faults, the share that needed no retry
      */
-    record Figures(double atGateways, double behindGateways, double finished, double meanWaitS, double greetings, double servedAfterwards) {}
+    record Figures(
+            double atGateways,
+            double behindGateways,
+            double finished,
+            double meanWaitS,
+            double greetings,
+            double servedAfterwards) {}
 
     /** Faults start no sooner. */
     static final int CALM_S = 10;
@@ -103,7 +109,7 @@ final class Simulation {
                 (double) finished / hit,
                 (double) waited / finished / SECOND,
                 worstWindow(greetings, ourOrganic, calmPerStep),
- (double) servedAfterwards / afterwards);
+                (double) servedAfterwards / afterwards);
     }
 
     private void schedule(Mishap mishap) {

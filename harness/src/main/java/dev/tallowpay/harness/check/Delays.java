@@ -54,8 +54,9 @@ final class Delays {
     long refusalLatencyUs(Story story, Attempt attempt) {
         long leftUs = story.leftUs(attempt);
         long arrivedUs = underWayUntilUs(story, attempt);
+        long plannedUs = leftUs - Math.max(0, attempt.getWaitUs() - attempt.getLinkUs());
         // An attempt that met a slow link may have waited for a connection over it too, as no device would have.
-        long fromUs = arrivedUs > leftUs ? arrivedUs : leftUs - Math.max(0, attempt.getWaitUs() - attempt.getLinkUs());
+        long fromUs = arrivedUs > leftUs || faults.delaysLink(attempt.getGateway(), plannedUs) ? arrivedUs : plannedUs;
         long toUs = leftUs + attempt.getTookUs() - attempt.getBackUs();
         return fromUs >= toUs ? 0 : faults.reachableUs(attempt.getGateway(), fromUs, toUs);
     }

@@ -131,6 +131,13 @@ record Faults(List<Spell> spells) {
         return latest;
     }
 
+    boolean delaysLink(int gateway, long atUs) {
+        return spells.stream()
+                .anyMatch(spell -> spell.covers(atUs)
+                        && spell.kind().equals(FaultKind.DELAY.label())
+                        && spell.gateways().contains(gateway));
+    }
+
     /** From when no fault that began before a moment can have kept the store out of reach; at least the earlier one. */
     long storeInReachSince(long earliestUs, long beforeUs) {
         return spells.stream()

@@ -168,6 +168,15 @@ class TimedRunTest {
     }
 
     @Test
+    void aWaitForAConnectionCountsUnlessTheLinkWasSlow() throws IOException {
+        assertThat(Planted.broken(play(20, slowRefusals(refused().setWaitUs(150_000)))))
+                .containsExactly("recovery");
+
+        run.gatewayFault("delay", 0, false);
+        assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
     void refusalsThatLayUnreadInAStalledGeneratorVoidTheRun() throws IOException {
         run.delay(Delay.Cause.STALL, 5.5, 5.8);
         Report report = play(20, atS -> {

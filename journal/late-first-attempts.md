@@ -27,6 +27,8 @@ its hold lasts as long as the gap, and the delay may last far longer. TCP's roun
 uses what the gateway does know: how many requests it has been short of since a silence. No more than that many can be late, which also bounds the harm to
 honest growth. Silence is measured up to a request's earliest arrival, so the gateway's own pauses do not count.
 
+`Arrears` and both holds have since become [one](return-account.md#one-hold), on the principle of the first.
+
 ## What it costs
 
 At 25,500/s the healed cut never broke the bound (1.03), since that generator's devices keep their connections. There the row's hold first made things worse:

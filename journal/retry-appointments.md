@@ -37,7 +37,8 @@ load, just as it recovers. The price is chance: a small book can overflow while 
 ## What the real system added
 
 - At 49,000 checkouts/s the ratio reached 1.196, against 1.169 to 1.176 at 21,000: pauses bunch first attempts on top of a
-  full book. A call that waited 15 ms longer than usual now displaces one retry (`BurstGuard`).
+  full book. Calls that waited 15 ms longer than usual now displace retries (`BurstGuard`).
+- Slots were first laid end to end at the rate of the moment. [Overlapping faults broke that](return-account.md).
 - **Wrong guess: a gateway with traffic has budget.** Budgets are per flow, but the allowance for a quiet system looked at the
   whole gateway. In a run of checkouts alone, a refused attempt to close a key was a retry that nothing funded, and took 26 s.
   Then the audit found that its hint came from the same book, up to 30 s away. A close is now never a retry.

@@ -4,6 +4,9 @@ Retries are paced by tickets, and a silent gateway grants none. If all gateways 
 their return over 75 s to stay under 1.2x. If one of forty was, they could all return at once. From one timeout a device cannot
 tell which.
 
+This is how the survey came about. The spans in it are history: a device now [asks for room](return-account.md) before it returns, and the survey only
+chooses where to ask and how soon.
+
 ## The designs
 
 1. **Spread.** Always assume the worst. With 30 s of patience, 63% of a silent gateway's callers give up while 39 others stand ready.
@@ -65,8 +68,8 @@ The same drill with all four frozen, one run each:
 
 A refused backlog gives the last 2 s of callers tickets. After a reset they too return without one, 13% of organic traffic in place
 of 10%. At 350 requests/s a gateway, about half of those were turned away, booked, and came a second time. The longer span is a
-narrow pass, and callers with 90 s of patience now lose about one call in eight to a total silence. The better cure has not been
-built: a gateway could slow its appointment book by the retries that it sees arriving without a ticket.
+narrow pass, and callers with 90 s of patience now lose about one call in eight to a total silence. The cure that we had in mind, to slow the book by the
+retries that arrive without a ticket, turned out to cover only the order in which the silence comes first.
 
 ## Connecting
 

@@ -33,6 +33,8 @@ Both. Recognition is exact and does not mistake honest growth for retries, but i
 reached a gateway. The hold covers exactly that case, and can be brief, because each such retry is unknown only once.
 A hold alone also has to believe `Attempt: 1`, or it would punish our own clients.
 
+The hold has since been [merged with two others](return-account.md#one-hold), and lasts until the missing requests have come.
+
 ## Wrong guesses
 
 - **The book was the target, not the budget.** The first version booked each intention at most once *for each gateway*.

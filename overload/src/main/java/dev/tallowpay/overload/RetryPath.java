@@ -8,11 +8,6 @@ public final class RetryPath {
     /** An edge with fewer first attempts a second than this is no danger to anybody. */
     private static final double QUIET_EDGE_RATE = 10;
 
-    /** First attempts a second that a path is assumed to have at least, so that a lone caller gets slots. */
-    private static final double QUIET_FLOOR = 2;
-
-    private static final double BUSY_FLOOR = 0.05;
-
     private static final long DESERTED_NANOS = Duration.ofMillis(500).toNanos();
 
     private final Clock clock;
@@ -71,8 +66,8 @@ public final class RetryPath {
     }
 
     OptionalLong book(Arrival attempt, long patienceNanos) {
-        double floor = edgeRate.perSecond(clock.nanos()) < QUIET_EDGE_RATE ? QUIET_FLOOR : BUSY_FLOOR;
-        return accountOf(attempt).book(attempt.intention(), share, floor, patienceNanos);
+        boolean quietEdge = edgeRate.perSecond(clock.nanos()) < QUIET_EDGE_RATE;
+        return accountOf(attempt).book(attempt.intention(), share, quietEdge, patienceNanos);
     }
 
     public long backlogNanos() {

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * filled for the traffic that is usual, and only as far as the returns that no book holds leave room. Not thread-safe.
  */
 final class ReturnAccount {
+    /** First attempts a second that are assumed at least, so that a lone caller gets slots. */
+    private static final double QUIET_FLOOR = 2;
+
+    private static final double BUSY_FLOOR = 0.05;
+
     private final Clock clock;
     private final UsualRate usual = new UsualRate();
     private final RateMeter firsts;
@@ -33,13 +38,17 @@ final class ReturnAccount {
         unbooked.record(clock.nanos());
     }
 
-    OptionalLong book(long intention, double share, double leastRate, long patienceNanos) {
+    /** A quiet edge is no danger to anybody, and a few unbooked returns must not shut its book. */
+    OptionalLong book(long intention, double share, boolean quietEdge, long patienceNanos) {
         long now = clock.nanos();
         if (book == null) {
             book = new AppointmentBook(clock, new SplittableRandom(intention ^ now));
         }
-        double room = RetryBudget.MAX_SHARE - unbooked.perSecond(now) / Math.max(leastRate, firsts.perSecond(now));
-        return book.book(Math.min(share, room) * Math.max(leastRate, usual.perSecond(now)), patienceNanos);
+        if (quietEdge) {
+            return book.book(share * Math.max(QUIET_FLOOR, usual.perSecond(now)), patienceNanos);
+        }
+        double room = RetryBudget.MAX_SHARE - unbooked.perSecond(now) / Math.max(BUSY_FLOOR, firsts.perSecond(now));
+        return book.book(Math.min(share, room) * Math.max(BUSY_FLOOR, usual.perSecond(now)), patienceNanos);
     }
 
     void leftUnanswered() {

@@ -80,6 +80,19 @@ class AppointmentsTest {
     }
 
     @Test
+    void unbookedReturnsShutTheBookOfABusyEdgeButNotOfAQuietOne() {
+        for (int i = 0; i < 10; i++) {
+            account.firstAttempt(1);
+            account.unbookedReturn();
+        }
+        assertThat(account.book(7, RetryBudget.MAX_SHARE, false, 30_000_000_000L))
+                .isEmpty();
+        time.runUntil(0.2);
+        assertThat(account.book(7, RetryBudget.MAX_SHARE, true, 30_000_000_000L))
+                .isPresent();
+    }
+
+    @Test
     void walkInsGetOnlyWhatTheBookedLeave() {
         int[] walkIns = {0};
         down = t -> t >= 20 && t < 24;
@@ -108,7 +121,7 @@ class AppointmentsTest {
 
     private void refuse(double givesUpAt) {
         long patience = (long) ((givesUpAt - time.seconds()) * 1e9);
-        OptionalLong wait = account.book(7, RetryBudget.MAX_SHARE, 0.05, patience);
+        OptionalLong wait = account.book(7, RetryBudget.MAX_SHARE, false, patience);
         wait.ifPresent(nanos -> time.after(nanos / 1e9, () -> {
             retries.add(time.seconds());
             if (budget.admitBooked() && !down.test(time.seconds())) {

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Lowers the queueing targets of an edge that is asked for far more than it has lately carried. A deep queue rides out
- * bursts and fills batches, which is worth its delay while that saves refusals. When a third of the calls must be refused
+ * bursts and fills batches, which is worth its delay while that saves refusals. When a quarter of the calls must be refused
  * anyway, it only slows the rest.
  *
  * <p>Demand is held against the best recent throughput and not the present one, so a fault, which lowers throughput
@@ -12,22 +12,27 @@ import java.time.Duration;
  * keep their order. Not thread-safe.
  */
 public final class Swamping {
-    private static final double EXCESS = 1.5;
+    private static final double EXCESS = 1.3;
     private static final double TARGET_SHARE = 0.4;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
-    private static final double MEMORY_NANOS = 60e9;
+
+    /** The best throughput is one that was kept up for seconds: single moments reach twice as much. */
+    private static final double SUSTAINING_NANOS = 4e9;
+
+    private static final double MEMORY_NANOS = 300e9;
 
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
     private static final double COLLAPSE = 0.25;
 
-    private static final long PAUSE_AFTER_COLLAPSE_NANOS =
-            Duration.ofSeconds(20).toNanos();
+    /** After a collapse; and at the start, when an edge has not yet seen what it can carry. */
+    private static final long PAUSE_NANOS = Duration.ofSeconds(15).toNanos();
 
     private long windowStart;
     private long answeredInWindow;
     private long refusedInWindow;
     private double carriedPerNano;
+    private double sustainedPerNano;
     private double askedPerNano;
     private double bestPerNano;
     private long notBefore;
@@ -35,7 +40,7 @@ public final class Swamping {
 
     public Swamping(Clock clock) {
         this.windowStart = clock.nanos();
-        this.notBefore = windowStart;
+        this.notBefore = windowStart + PAUSE_NANOS;
     }
 
     /** Counts calls that one limit has seen since it last asked, and returns what to multiply its target by. */
@@ -53,11 +58,12 @@ public final class Swamping {
         double weight = Math.min(1, elapsed / SMOOTHING_NANOS);
         carriedPerNano += weight * (answeredInWindow / elapsed - carriedPerNano);
         askedPerNano += weight * ((answeredInWindow + refusedInWindow) / elapsed - askedPerNano);
-        bestPerNano = Math.max(carriedPerNano, bestPerNano * Math.exp(-elapsed / MEMORY_NANOS));
+        sustainedPerNano += Math.min(1, elapsed / SUSTAINING_NANOS) * (carriedPerNano - sustainedPerNano);
+        bestPerNano = Math.max(sustainedPerNano, bestPerNano * Math.exp(-elapsed / MEMORY_NANOS));
         if (swamped && carriedPerNano < COLLAPSE * bestPerNano) {
-            notBefore = now + PAUSE_AFTER_COLLAPSE_NANOS;
+            notBefore = now + PAUSE_NANOS;
         }
-        swamped = askedPerNano > EXCESS * bestPerNano && now - notBefore >= 0;
+        swamped = askedPerNano > EXCESS * Math.max(bestPerNano, carriedPerNano) && now - notBefore >= 0;
         windowStart = now;
         answeredInWindow = 0;
         refusedInWindow = 0;

@@ -31,13 +31,13 @@ class SwampingTest {
         rig.send(gate(Duration.ofMillis(20)), backend, t -> 3000, Claim.ANONYMOUS);
         rig.time.runUntil(63);
 
-        assertThat(checkouts.goodPerSecond(5, 60)).isGreaterThan(3600);
+        assertThat(checkouts.goodPerSecond(20, 60)).isGreaterThan(3600);
     }
 
     @Test
     void aFaultUnderADemandThatUsedToFitIsNotSwamping() {
-        for (int tenth = 1; tenth <= 200; tenth++) {
-            int answered = tenth <= 100 ? 1000 : 100;
+        for (int tenth = 1; tenth <= 400; tenth++) {
+            int answered = tenth <= 300 ? 1000 : 100;
             assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, 1000 - answered))
                     .isEqualTo(1);
         }

@@ -20,6 +20,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -33,10 +34,12 @@ public final class CoordinatedEdge implements Edge {
     }
 
     private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
-    private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
 
-    /** Booking costs twice what dismissing does. These hold it to about 25 ms of a backlog, and 1% of a core. */
-    private static final int LATE_BOOKINGS_AT_ONCE = 4_000;
+    /** A request that has waited this long for us shows that refusals are about to be later than promised. */
+    private static final long BEHIND_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** Booking costs three times what dismissing does. These hold it to about 12 ms of a backlog, and 1% of a core. */
+    private static final int LATE_BOOKINGS_AT_ONCE = 2_000;
 
     private static final int LATE_BOOKINGS_PER_S = 2_000;
 
@@ -44,6 +47,7 @@ public final class CoordinatedEdge implements Edge {
     private static final int LINES_PER_WEIGHT = 16;
 
     private final Loop loop;
+    private final StillClock clock;
     private final WorkObserver observer;
     private final Service pricing;
     private final EdgeMetrics metrics;
@@ -56,13 +60,16 @@ public final class CoordinatedEdge implements Edge {
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
         loop = node.loop();
+        clock = new StillClock(loop);
         observer = node.observer();
         pricing = node.dependency(Tier.PRICING);
         metrics = new EdgeMetrics(node.metrics());
-        paths = new Paths(loop, node.roster().shards(), retryShare, metrics);
+        paths = new Paths(clock, node.roster().shards(), retryShare, metrics);
         var neighbours = new Neighbours(node);
         reception = new Reception(
-                loop, new UnansweredIntentions(loop, neighbours), RowHold.start(loop, neighbours, memory));
+                clock,
+                new UnansweredIntentions(loop, clock, neighbours),
+                RowHold.start(loop, clock, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
         waking = new Waking(loop.nanos());
         lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
@@ -78,7 +85,7 @@ public final class CoordinatedEdge implements Edge {
     public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
         long now = loop.nanos();
         boolean dismissed =
-                deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > STALE_NANOS && !lateBookings.tryTake(now));
+                deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > BEHIND_NANOS && !lateBookings.tryTake(now));
         if (dismissed) {
             metrics.dismissed(flow);
         }
@@ -98,7 +105,9 @@ public final class CoordinatedEdge implements Edge {
         boolean late = head.workDeadline().expiredAt(now) || staleWork.wouldDrop(now - head.arrivedAt());
         Reply refusal = late ? OVERLOADED : pricing.turnAway(head.flow(), head.shard());
         if (refusal != null) {
+            clock.stopAt(now);
             receive(head.flow(), head.shard(), head, now, done, (_, _, _, end) -> end.accept(refusal));
+            clock.release();
         }
         return refusal != null;
     }
@@ -106,6 +115,7 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
         long now = loop.nanos();
+        clock.stopAt(now);
         receive(attempt.flow(), attempt.shard(), attempt, now, done, (visit, probe, path, end) -> {
             var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
             var context = new CallContext(
@@ -123,6 +133,7 @@ public final class CoordinatedEdge implements Edge {
                 end.accept(reply);
             });
         });
+        clock.release();
     }
 
     private void receive(Flow flow, int shard, Arrival attempt, long now, Consumer<Verdict> done, Onward onward) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.admission.Neighbours.Topic;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.SurgeHold;
 import dev.tallowpay.overload.SurgeHold.Report;
 import dev.tallowpay.rpc.Loop;
@@ -14,9 +15,9 @@ final class RowHold {
 
     private RowHold() {}
 
-    static SurgeHold start(Loop loop, Neighbours neighbours, RateMemory memory) {
+    static SurgeHold start(Loop loop, Clock clock, Neighbours neighbours, RateMemory memory) {
         var hold = new SurgeHold(
-                loop,
+                clock,
                 neighbours.row().size(),
                 report -> neighbours.send(neighbours.row(), Topic.TRAFFIC, write(report)));
         neighbours.listen(Topic.TRAFFIC, (from, figures) -> hold.heard(from.index(), read(figures)));

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.admission.Neighbours.Topic;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.IntentionSet;
 import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.rpc.Loop;
@@ -27,10 +28,10 @@ final class UnansweredIntentions implements IntentionSet {
     private final Digest alongRow;
     private final Digest downColumn;
 
-    UnansweredIntentions(Loop loop, Neighbours neighbours) {
+    UnansweredIntentions(Loop loop, Clock clock, Neighbours neighbours) {
         this.loop = loop;
         this.neighbours = neighbours;
-        hashes = new RecentHashes(REMEMBERED, loop);
+        hashes = new RecentHashes(REMEMBERED, clock);
         alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn());
         downColumn = new Digest(Topic.INTENTIONS, neighbours.column());
         neighbours.listen(Topic.INTENTIONS_TO_PASS_ON, (from, digest) -> receive(digest, true));

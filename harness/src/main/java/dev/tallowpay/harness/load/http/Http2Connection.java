@@ -155,13 +155,14 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        unheardBytes = 0;
         Inbox.Reading now = inbox.reading();
         inbox.add(now.at(), () -> decode(context, (ByteBuf) bytes, now));
     }
 
     private void decode(ChannelHandlerContext context, ByteBuf bytes, Inbox.Reading of) {
         reading = of;
+        // Not at the read: a request sent ahead of our reply to a PING would be taken for part of an old backlog.
+        unheardBytes = 0;
         in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), in, bytes);
         try {
             FrameReader.read(in, listener);

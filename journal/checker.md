@@ -17,8 +17,8 @@ way of judging, and reading everything proved quick enough.
 
 Histories of tens of millions of requests, and the checker's peak memory, were not measured.
 
-**Wrong guess.** An answer marked as a replay that named its own attempt was first judged wrong. An inner tier or a proxy that resends
-produces exactly that, and the contract allows it. The rule made `naive` appear to finish 78% of checkouts that it had all finished.
+**Wrong guess.** An answer marked as a replay that named its own attempt was first judged wrong. An inner tier that resends produces exactly
+that, and the rule made `naive` appear to finish 78% of checkouts that it had all finished. Dropping the rule was wrong too: the product never
+resends, and nothing checked that. It now holds under every policy whose inner tiers do not resend.
 
-**Known slack.** While a fault delays the clients' own link, late starts are excused by time window and not one by one, because nodes
-count them all but keep only the first few as samples.
+What the checker excuses, and on what evidence, is in [excuses.md](excuses.md).

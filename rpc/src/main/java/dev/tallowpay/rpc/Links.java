@@ -26,12 +26,14 @@ final class Links {
     private final TurnLoop loop;
     private final RpcSettings settings;
     private final Handshake handshake;
+    private final WorkObserver observer;
     private final Map<Peer, Link> byPeer = new HashMap<>();
     private final List<Link> watched = new ArrayList<>();
     private long tickedAt;
     private long liveCalls;
 
-    Links(TurnLoop loop, RpcSettings settings, Handshake handshake) {
+    Links(TurnLoop loop, RpcSettings settings, Handshake handshake, WorkObserver observer) {
+        this.observer = observer;
         this.loop = loop;
         this.settings = settings;
         this.handshake = handshake;
@@ -91,7 +93,7 @@ final class Links {
         // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
         channel.config().setIpBindAddressNoPort(true);
         var from = new InetSocketAddress(settings.self().address().getAddress(), 0);
-        var connection = new Outgoing(loop, channel, handshake, settings.self(), link);
+        var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer);
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.client());
         loop.netty().register(channel);

@@ -18,6 +18,7 @@ final class Outgoing extends Connection {
     private final Handshake handshake;
     private final Frame.Hello hello;
     private final Link link;
+    private final WorkObserver observer;
     private final Heartbeat heartbeat;
     private final Map<Integer, Pending> pending = new HashMap<>();
     private @Nullable PeerClock peerClock;
@@ -26,12 +27,13 @@ final class Outgoing extends Connection {
     private int nextId;
     private long nextExpiry;
 
-    Outgoing(TurnLoop loop, Channel channel, Handshake handshake, Peer self, Link link) {
+    Outgoing(TurnLoop loop, Channel channel, Handshake handshake, Peer self, Link link, WorkObserver observer) {
         super(loop, channel);
         this.loop = loop;
         this.handshake = handshake;
         this.hello = new Frame.Hello(Handshake.VERSION, self.tier(), self.index(), handshake.nonce());
         this.link = link;
+        this.observer = observer;
         this.heartbeat = new Heartbeat(loop.nanos());
     }
 
@@ -75,8 +77,9 @@ final class Outgoing extends Connection {
     /** Sends a message, to which no reply will come. */
     void tell(byte[] message, long now) {
         send(new Frame.Message(message));
+        observer.sent(WorkObserver.Upkeep.REPLICATION);
         if (heartbeat.told(now)) {
-            send(new Frame.Ping(now));
+            ping(now);
         }
     }
 
@@ -87,7 +90,7 @@ final class Outgoing extends Connection {
 
     void tick(long now, long awakeNanos) {
         if (heartbeat.tick(now, awakeNanos)) {
-            send(new Frame.Ping(now));
+            ping(now);
         }
         if (!pending.isEmpty() && now - nextExpiry >= 0) {
             expire(now);
@@ -138,7 +141,12 @@ final class Outgoing extends Connection {
         }
         trust();
         send(new Frame.Proof(proof.nonce(), handshake.sign(Handshake.Side.CALLER, hello, link.peer(), proof.nonce())));
+        ping(now);
+    }
+
+    private void ping(long now) {
         send(new Frame.Ping(now));
+        observer.sent(WorkObserver.Upkeep.HEARTBEATS);
     }
 
     private void onPong(Frame.Pong pong, long now) {

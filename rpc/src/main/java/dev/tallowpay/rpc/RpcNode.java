@@ -35,7 +35,7 @@ public final class RpcNode implements Node, AutoCloseable {
         this.observer = observer;
         var handshake = new Handshake(settings.secret());
         loop = new TurnLoop(settings.self().name(), settings.turnPause());
-        links = new Links(loop, settings, handshake);
+        links = new Links(loop, settings, handshake, observer);
         listener = new Listener(loop, settings, handshake);
     }
 

@@ -19,4 +19,13 @@ public interface WorkObserver {
      * @param checkedAt the reading of the monotonic clock against which the deadline was last checked
      */
     void started(Work work, CallContext context, long checkedAt);
+
+    /** Frames that are not calls. */
+    enum Upkeep {
+        REPLICATION,
+        HEARTBEATS
+    }
+
+    /** Called on the loop as such a frame is written to its link. */
+    default void sent(Upkeep frame) {}
 }

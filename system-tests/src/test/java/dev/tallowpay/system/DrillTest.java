@@ -67,6 +67,7 @@ class DrillTest {
                 .hasSize(5)
                 .allMatch(status -> status.asText().equals("held"));
         assertThat(report.path("faults")).isNotEmpty();
+        assertThat(report.at("/background_calls/replication").asLong()).isPositive();
         assertThat(out().resolve("report.html")).isNotEmptyFile();
         assertThat(nodesLeft()).isEmpty();
 

@@ -6,9 +6,11 @@ import dev.tallowpay.harness.history.DrillLog.CpuSample;
 import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,6 +48,9 @@ record Figures(RunRecord run, Timeline timeline, WorkLog work) {
                             Long::sum);
                 }
             }
+        }
+        for (Upkeep frame : Upkeep.values()) {
+            calls.put(frame.name().toLowerCase(Locale.ROOT), work.sent(frame));
         }
         return calls;
     }

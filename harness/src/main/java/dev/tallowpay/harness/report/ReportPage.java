@@ -154,7 +154,7 @@ public final class ReportPage {
                 figure("Generator CPU an attempt", Text.count(run.generatorCpuUsPerAttempt()) + " µs"));
         Stream<Html> background = run.backgroundCalls().entrySet().stream()
                 .map(calls ->
-                        figure("Calls for " + calls.getKey().replace('_', ' '), Text.count((double) calls.getValue())));
+                        figure("Sent for " + calls.getKey().replace('_', ' '), Text.count((double) calls.getValue())));
         return Html.of("<dl>%s</dl>", Html.join(Stream.concat(fixed, background)));
     }
 

@@ -20,6 +20,7 @@ import dev.tallowpay.policies.record.TraceStamp;
 import dev.tallowpay.policies.record.WorkRecorder;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import dev.tallowpay.rpc.WorkObserver.Work;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +82,16 @@ class TimedRunTest {
     private void start(Work work, long sentNanos, long request) {
         var trace = TraceStamp.of(CLOCK, START_NANOS + sentNanos, 2_000_000_000L, request);
         node.started(work, CallContext.of(Flow.PAYMENT, new Deadline(0), trace), nowNanos);
+    }
+
+    @Test
+    void replicationAndHeartbeatsAreReportedApart() throws IOException {
+        Report report = play(20, outageUntil(9).andThen(_ -> node.sent(Upkeep.REPLICATION)));
+
+        assertThat(report.backgroundCalls())
+                .containsEntry("replication", 20L * PER_S)
+                .containsEntry("heartbeats", 0L);
+        assertThat(report.amplification()).containsEntry("store", 1.0);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tallowpay.policies.record;
 
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import dev.tallowpay.rpc.WorkObserver.Work;
 
 /** Numbers the series that a node records. */
@@ -12,12 +13,17 @@ final class Series {
     static final int LATE_IN_PAUSE = JUDGED + 2;
     static final int PAUSES = JUDGED + 3;
     static final int LIMIT = JUDGED + 4;
-    static final int COUNT = JUDGED + 5;
+    private static final int UPKEEP = JUDGED + 5;
+    static final int COUNT = UPKEEP + Upkeep.values().length;
 
     private Series() {}
 
     static int of(Work work, Flow flow) {
         return work.ordinal() * FLOWS + flow.ordinal();
+    }
+
+    static int of(Upkeep frame) {
+        return UPKEEP + frame.ordinal();
     }
 
     static boolean isLiveHandler(int series) {

@@ -2,6 +2,7 @@ package dev.tallowpay.policies.record;
 
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import dev.tallowpay.rpc.WorkObserver.Work;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -121,6 +122,11 @@ public final class WorkLog {
         long[] sum = new long[buckets];
         Arrays.stream(Flow.values()).filter(Flow::live).forEach(flow -> addTo(sum, callsTo(tier, flow)));
         return sum;
+    }
+
+    /** How many such frames all nodes sent within the span. */
+    public long sent(Upkeep frame) {
+        return Arrays.stream(sum(Series.of(frame), Tier.values())).sum();
     }
 
     /** The tier's concurrency limits for payments, summed over its nodes and routes: a level, not a count. */

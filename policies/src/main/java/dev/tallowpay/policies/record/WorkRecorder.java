@@ -61,6 +61,11 @@ public final class WorkRecorder implements WorkObserver {
         }
     }
 
+    @Override
+    public void sent(Upkeep frame) {
+        file.add(Series.of(frame), now(), 1);
+    }
+
     private void judge(Work work, Trace stamp, long checkedAt, long now) {
         file.add(Series.JUDGED, now, 1);
         long deadline = deadlines.of(stamp, now);

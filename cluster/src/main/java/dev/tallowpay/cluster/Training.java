@@ -30,10 +30,20 @@ public final class Training {
 
     private static final List<String> RECORDING = List.of(
             // So that seconds of load stand for minutes. Any lower, and C2 would distrust the counts.
-            "-XX:CompileThresholdScaling=0.2",
+            "-XX:Tier4InvocationThreshold=1000",
+            "-XX:Tier4MinInvocationThreshold=120",
+            "-XX:Tier4CompileThreshold=3000",
+            "-XX:Tier4BackEdgeThreshold=8000",
             // It matters that C2 compiles a method, not how well.
             "-XX:MaxInlineLevel=1",
-            "-XX:-DoEscapeAnalysis");
+            "-XX:-DoEscapeAnalysis",
+            // Loading and generating classes is hot here only for want of a cache, yet every node would compile it.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=exclude,jdk.internal.classfile.*::*",
+            "-XX:CompileCommand=exclude,java.lang.invoke.InvokerBytecodeGenerator*::*",
+            "-XX:CompileCommand=exclude,java.lang.invoke.LambdaForm::*",
+            "-XX:CompileCommand=exclude,java.util.jar.*::*",
+            "-XX:CompileCommand=exclude,java.util.zip.Zip*::*");
     /** The other nodes live too briefly to repay C2. */
     private static final List<String> SUPPORTING = List.of("-XX:TieredStopAtLevel=1");
 

@@ -61,6 +61,24 @@ class NodeLifeTest {
     }
 
     @Test
+    void nodesBehindAGatewayYieldToIt() throws IOException {
+        try (TestCluster running = TestCluster.up(dir, "tiny")) {
+            Cluster cluster = running.control();
+            int gateway = niceness(cluster, "gateway-0");
+
+            for (String name : List.of("pricing-0", "ledger-0", "store-0")) {
+                assertThat(niceness(cluster, name)).as(name).isEqualTo(Math.min(19, gateway + 5));
+            }
+        }
+    }
+
+    private static int niceness(Cluster cluster, String name) throws IOException {
+        String stat = Files.readString(
+                Path.of("/proc/" + cluster.pid(cluster.slot(name)).orElseThrow() + "/stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    }
+
+    @Test
     void aRollingRestartLosesNoRequest() {
         try (TestCluster running = TestCluster.up(dir, "small")) {
             Cluster cluster = running.control();

@@ -49,6 +49,7 @@ class ReleaseTest {
                     .as("the files that all nodes share")
                     .contains(
                             home + "/.cache/tallowpay/aot-",
+                            "/store.aot",
                             install + "/lib/native/librocksdbjni",
                             install + "/lib/native/libnetty");
         } finally {

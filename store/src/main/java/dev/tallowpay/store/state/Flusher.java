@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ final class Flusher implements AutoCloseable {
 
     /** Lets a quiet shard's log be cut too. */
     private static final long FLUSH_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Replicas fill their buffers in step. Flushing at random between this and full keeps them from all doing it at once. */
+    private static final double LEAST_FULLNESS = 0.75;
 
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -40,6 +44,7 @@ final class Flusher implements AutoCloseable {
     private @Nullable Flush flush;
     private long durableIndex;
     private long flushedNanos = System.nanoTime();
+    private double dueAtFullness = 1;
     private long excusedNanos;
     private boolean failing;
 
@@ -57,7 +62,7 @@ final class Flusher implements AutoCloseable {
 
     /** False once the second buffer is full as well. */
     boolean hasRoom() {
-        return flush == null || !table.isBufferFull();
+        return flush == null || table.fullness() < 1;
     }
 
     /** Takes note of a flush that has ended, and starts one that is due. Call it between entries. */
@@ -69,7 +74,7 @@ final class Flusher implements AutoCloseable {
                 retry(flush, failure, now);
             }
         }
-        if (flush == null && (table.isBufferFull() || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
+        if (flush == null && (table.fullness() >= dueAtFullness || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
             begin();
         }
     }
@@ -96,6 +101,7 @@ final class Flusher implements AutoCloseable {
 
     private void begin() {
         flushedNanos = System.nanoTime();
+        dueAtFullness = ThreadLocalRandom.current().nextDouble(LEAST_FULLNESS, 1);
         if (durableIndex < shard.appliedIndex()) {
             shard.save();
             start(table.beginFlush(), shard.appliedIndex());

@@ -64,8 +64,9 @@ final class Table {
         return wantsMore && drain(buffered, visitor);
     }
 
-    boolean isBufferFull() {
-        return filling.sizeBytes() >= bufferBytes;
+    /** How full the buffer is: 1 or more once it must be flushed. */
+    double fullness() {
+        return (double) filling.sizeBytes() / bufferBytes;
     }
 
     /** Sets the writes so far aside. Nothing changes them until {@link #endFlush}. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -19,10 +20,12 @@ final class Tuning implements AutoCloseable {
     /** Heads and their key filters spare most searches, so many sorted runs cost less than merging them would. */
     private static final int SORTED_RUNS = 16;
 
+    private static final int MERGE_WIDTH = 6;
+
     private final Cache cache;
     private final BloomFilter filter = new BloomFilter(10);
     private final CompactionOptionsUniversal merging = new CompactionOptionsUniversal()
-            .setMinMergeWidth(6)
+            .setMinMergeWidth(MERGE_WIDTH)
             .setSizeRatio(30)
             // Little is ever overwritten, so a merge of everything would win back little.
             .setMaxSizeAmplificationPercent(1000);
@@ -34,7 +37,9 @@ final class Tuning implements AutoCloseable {
                 .setCreateIfMissing(true)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(merging)
-                .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+                // Each replica draws its own, so that those of one machine or shard do not all merge at once.
+                .setLevel0FileNumCompactionTrigger(
+                        SORTED_RUNS + ThreadLocalRandom.current().nextInt(MERGE_WIDTH))
                 .setLevel0SlowdownWritesTrigger(4 * SORTED_RUNS)
                 .setLevel0StopWritesTrigger(4 * SORTED_RUNS)
                 .setTargetFileSizeBase(256 * MIB)

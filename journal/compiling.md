@@ -1,0 +1,86 @@
+# Compile less, and from a real profile
+
+## The problem
+
+At 85% of capacity a store that restarted whole took 6 to 11 s to recover, against a goal of 5, and after any restart refusals were slow. I suspected the store's own path: the log, RocksDB, the rejoin rule, the election. Sampling
+`/proc/PID/task/*/schedstat` twice a second through a drill (`small`, 8 cores, 46,000 checkouts/s, recovery 9.3 s) acquitted most of it. A replica led 0.4 s after it had started. The machine was simply full for ten seconds:
+
+| The six stores, in the 16 s after launch | CPU-seconds |
+|---|--:|
+| C2, the optimising compiler | 22 |
+| C1 | 5 |
+| Applying the log again, in cold code and with no heads cached | about 6 |
+| Starting the JVMs | about 2.5 |
+
+About five cores are left beside the gateways and the load generator, so every five CPU-seconds saved are one second of recovery.
+
+The start-up cache made it worse. Its training sent 400 requests, too few for C2 to compile anything of ours, so it held next to no profiles. And a JVM that has training data trusts it: what was not hot there waits 100 times as long as usual for C1
+and 250 times as long for its profile (`Tier0ProfileDelayFactor`, `Tier2ProfileDelayFactor`).
+
+## Options
+
+To compare flags quickly, one drill crashed the store again and again, and each start read other flags from a `-XX:VMOptionsFile`. Each row is one start, and only rows of one table compare: the same machine varied by half within minutes.
+Goodput is in thousands a second, for each second after launch.
+
+First, a cache for each tier, trained under load. At 46,000/s:
+
+| Flags | C2, CPU-s | Goodput | Loop and apply thread later, us a checkout |
+|---|--:|---|--:|
+| None | 38 | 0 0 0 0 5 12 3 2 7 10 6 22 | 49 |
+| Profiles not replayed | 27 | 0 0 0 0 0 9 14 16 28 38 45 51 | 47 |
+| **Little inlining, few loop optimisations** | 15 | 0 0 0 11 35 42 48 50 46 39 43 51 | 43 |
+| C1 alone | 0 | 0 0 16 39 49 47 49 49 46 45 42 47 | 76 |
+
+A better training alone was the worst of all, which I had not expected. With a profile at hand, each method goes to C2 at its first report, after 2,048 calls, and with every branch kept ([first-fault.md](first-fault.md)) each compilation is huge.
+C1 alone recovers best, and costs 60% more for good. Inlining still less (`FreqInlineSize=50`, six levels) saved nothing more: 14 to 15 CPU-s, spent on more and smaller methods.
+
+Second, when a method reports (`Tier2InvokeNotifyFreqLog`). At 39,000/s on a slower machine, where the default had cost 19:
+
+| Calls before C2 | C2, CPU-s | Goodput | Later, us a checkout |
+|---|--:|---|--:|
+| 2^15 | 11 | 0 0 0 23 28 29 34 41 42 | 51 |
+| 2^17 | 9 | 0 0 7 28 27 22 31 40 33 | 54 |
+| 2^19 | 4 | 0 0 21 34 29 25 36 40 39 | 57 |
+
+In 18 more starts, 2^16, 2^17 and 2^18 could not be told apart. 2^16 was chosen because a pricing node at 10,000 calls a second must get there within a drill's 15 s of warm-up.
+
+Both delay factors are set to 1, so that code which the training leaves out, such as TLS, is compiled as in any JVM.
+
+## The training
+
+One JVM used to run all tiers. Now a real cluster runs, and one node of each tier records, so no tier inherits another's receiver types or compiles another's methods. Part of the cluster is crashed, so stalls, refusals, retries, log recovery and
+an election are in the profiles.
+
+| Training | CPU-s, on 8 cores | A store's compilations in a drill: C1 plain, C1 profiling, C2 |
+|---|--:|---|
+| 400 requests in one JVM | 15 | not counted |
+| 14,000 requests, C2 as in production | 100 | 3,263, 373, 628 |
+| **9,000 requests, and a C2 that hardly inlines** | 70 | 3,245, 349, 655 |
+
+It only matters that C2 compiled a method there, so that its profile is kept. The price is 15 s on 8 cores and 47 s on 2, once for each build, and 150 MB for 43. The demo goes without.
+
+A third of what a starting store compiled in its first seconds was the JDK's code for reading jars and generating classes, hot in the training only because that has no cache. The training now excludes it.
+
+## The first request of a kind
+
+Drills used to close a few keys in their warm-up, because the first close made every node on its path recompile for about a second. That is gone from the harness. The training sends every kind, and what is still thrown away is small: with
+`-XX:+PrintCompilation`, a drill with two crashes of the store discarded 6 to 10 of C2's methods in each of the four nodes that I looked at.
+
+## The gateway's rehearsal stays
+
+With a trained cache I hoped to delete [the rehearsal](cold-gateway.md). All gateways killed, at 39,000/s:
+
+| Rehearsal | Recovery (s) | Refusal p99 (ms) |
+|---|---|---|
+| None | 0.6, 0.7 | 230, 274 |
+| One pass of 339 requests | 0.6, 0.7 | 36, 81 |
+| 0.3 s | 0.8, 0.6 | 155, none refused |
+| **1 s**, 10,000 requests | 1.3 | none refused, here and in four matrix cases and drills |
+
+The other tiers get none. A cold gateway must refuse quickly, while a cold inner node may be slow, since the gateway refuses for it. And a store that rehearsed would spend the CPU that its recovery is short of.
+
+## Not built
+
+- **Followers that apply later.** Two thirds of the cold work is theirs, and no caller waits for it. But the debt must be paid on a machine with a tenth to spare, a failover meanwhile would be slow, and on separate machines it gains nothing.
+- **Filling the head cache from the newest file.** Reading heads one by one is a third of a cold apply thread's time, 2.6 CPU-s in all. That is half a second of recovery, for a new way to serve a stale balance.
+- **Huge pages.** 65% of a cold store's collection pauses is the kernel clearing fresh pages, which is slow on these virtual machines. `-XX:+UseTransparentHugePages` made no difference that four starts could show.

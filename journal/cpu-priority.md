@@ -1,0 +1,51 @@
+# Who gets the CPU when a machine is full
+
+## The problem
+
+A gateway's loop that needed half a core spent as long again waiting for one whenever anything compiled, and its refusals took 150 to 200 ms. Compactions did the same with no fault at all: six replicas merge at the same moment, and took up to 3.2 of 8 cores.
+Neither kind of work is urgent.
+
+## Options for the compiler and the compactions
+
+The whole store killed, with the method of [compiling.md](compiling.md). Each cell is one start.
+
+| Option | Result |
+|---|---|
+| Niceness 19 for C2, against the nodes' 10 | No gain. C2 still took 3 to 4 cores, and the two gateway loops together still waited 0.9 to 1.1 s a second. |
+| `SCHED_IDLE` | Worse or the same: 4 of 4 starts were under 90% after 11 s, where the one beside them without it was back in 7. The loops waited as long as before. |
+| **Only some of the CPUs** | At 39,000/s: recovery in 1.5, 1.7 and 1.7 s, against 4.1 and 5.0 s in the same drill without. |
+
+I had been sure of `SCHED_IDLE`. My explanation, not traced in the kernel, is that it keeps every core busy: a waking loop then queues on its last core, and no core goes idle and pulls it over. Priority decides who runs on a core, and the loops' trouble
+was finding one. Affinity leaves the other cores as they were, needs no privilege, and needs no agreement: every node picks the last of the CPUs that it may use.
+
+How many, once C2 had less to do? Recovery in seconds, on two machines:
+
+| CPUs of 8 | 39,000/s | 46,000/s, a faster machine |
+|---|---|---|
+| All | 10.5 | 1.8 |
+| **Two** | 1.9, 5.7 | 4.3, 4.0 |
+| Two, and `SCHED_IDLE` | 5.2, 3.3 | 1.5, 1.9 |
+| One | 9.7 | 1.9 |
+| One, and `SCHED_IDLE` | 6.8 | 1.5 |
+
+That is mostly noise: what decides a single start is how much log there is to apply and whether a merge falls into it. A quarter was chosen because an eighth is less than compactions need in the long run (3 to 5 us a checkout on each replica, of about 100 in all), and because
+all 15 nodes of a new cluster must compile within the warm-up. `SCHED_IDLE` was left out because a starved compaction has no bound. The call into the C library costs 20 to 75 ms on the main thread, after the node has begun to serve.
+
+## Gateways before inner tiers
+
+When CPU is short, an inner tier that runs late is sent less. A gateway that runs late refuses late, and nobody can do it for it. So inner nodes run 5 steps nicer on a machine that has a gateway. Alone, 7 steps cut the gateway loops' wait from about 0.8 to
+0.6-0.8 s a second. With everything here and a gateway whose refusals had become cheaper, refusal p99 after the store's crash went from 130-200 ms to 10-60 ms; I did not separate the shares.
+
+Linux's autogroups share CPU by session before niceness counts, and `up` gives each node a session. Setting a group's niceness is limited to ten times a second for an ordinary user, which a thousand nodes cannot wait for, so that case is left as it is.
+
+## Replicas out of step
+
+A shard's replicas apply the same log, and even shards get equal shares, so all six stores filled their buffers, flushed and merged in the same instant. Now each flush comes at a random 75 to 100% of the buffer, and each replica draws the number of sorted
+runs at which it merges. Three pairs of 30 s at 44,000/s, in turn on one machine:
+
+| | p99 (ms) | CPU-us a checkout |
+|---|---|---|
+| In step | 108, 101, 132 | 132, 138, 134 |
+| **Out of step** | 96, 93, 47 | 135, 133, 129 |
+
+That is a small gain for a seventh more flushes. It made no visible difference to recovery.

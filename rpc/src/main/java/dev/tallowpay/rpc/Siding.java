@@ -24,12 +24,16 @@ final class Siding {
     /** Of the room that there seems to be, this much is used. The rest absorbs chance. */
     private static final double MARGIN = 0.9;
 
-    /** First attempts above the usual rate make up for later gaps, which are then taken for chance. */
-    private static final int SURPLUS_TICKS = 3;
+    /** A shortfall of first attempts is taken for chance up to this many ticks' worth, or this many calls. */
+    private static final int CHANCE_TICKS = 3;
+
+    private static final int CHANCE_CALLS = 16;
+
+    /** With no first attempt for this long there is no traffic to amplify, and a call leaves at every tick. */
+    private static final long DESERTED_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final int CAPACITY = 8_192;
 
-    /** At least one call leaves in this time. */
     private static final Duration TICK = Duration.ofMillis(20);
 
     private record Held(Deadline deadline, Runnable start) {}
@@ -74,8 +78,8 @@ final class Siding {
         if (!ticking) {
             ticking = true;
             credit = 0;
-            missing = 0;
             usualPerTick = MARGIN * firstAttempts.perSecond(loop.nanos()) * TICK.toNanos() / 1e9;
+            missing = -chance();
             loop.after(TICK, this::tick);
         }
         return true;
@@ -109,12 +113,16 @@ final class Siding {
         }
     }
 
+    private double chance() {
+        return Math.max(CHANCE_CALLS, CHANCE_TICKS * usualPerTick);
+    }
+
     /** Held calls fill their callers' limits, so the first attempts that would pay for them may never come. */
     private void tick() {
         long now = loop.nanos();
         dismissExpired(now);
-        missing = Math.max(missing + usualPerTick, -SURPLUS_TICKS * usualPerTick);
-        credit += Math.max(1, missing);
+        missing = Math.max(missing + usualPerTick, -chance());
+        credit += Math.max(firstAttempts.nanosSinceLast(now) > DESERTED_NANOS ? 1 : 0, missing);
         missing = Math.min(0, missing);
         release();
         credit = Math.min(credit, 1);

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,25 @@ class SidingTest {
         assertThat(started).hasSizeBetween(700, 850);
     }
 
+    @Test
+    void lightTrafficThatComesByChanceEarnsNoMoreThanItsShare() {
+        var random = new SplittableRandom(1);
+        int firstAttempts = 0;
+        for (int tick = 0; tick < 5_000; tick++) {
+            if (tick == 1_000) {
+                IntStream.range(0, 5_000)
+                        .forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+                firstAttempts = 0;
+            }
+            int arriving = (int) random.doubles(100).filter(draw -> draw < 0.02).count();
+            firstAttempts += arriving;
+            IntStream.range(0, arriving).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
+            arriveFor(20, 0);
+        }
+
+        assertThat((double) started.size() / firstAttempts).isBetween(0.14, 0.18);
+    }
+
     private void arriveFor(int millis, int perMilli) {
         for (int ms = 1; ms <= millis; ms++) {
             now += MS;
@@ -92,6 +112,7 @@ class SidingTest {
         long held = IntStream.range(0, 10_000)
                 .filter(call -> siding.hold(LATER, () -> started.add(call)))
                 .count();
+        now += 1_000 * MS;
         while (!timers.isEmpty()) {
             timers.remove().run();
         }

@@ -1,4 +1,4 @@
-# Capacity on several machines, which cannot search together: ten steps up to --capacity, 6 s each.
+# How latency grows with load: ten steps up to --capacity, 6 s each.
 # The highest step whose two thresholds hold is the capacity; those above it are expected to fail.
 duration: 60s
 expects_refusals: true

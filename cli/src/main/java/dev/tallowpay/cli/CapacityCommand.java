@@ -1,16 +1,22 @@
 package dev.tallowpay.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.harness.drill.Capacity;
 import dev.tallowpay.harness.drill.CapacityReport;
+import dev.tallowpay.harness.drill.Measurement;
 import dev.tallowpay.harness.drill.Reports;
 import dev.tallowpay.harness.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(name = "capacity", description = "Finds the highest rate held with 99.9%% good answers and p99 <= 50 ms.")
@@ -19,7 +25,7 @@ final class CapacityCommand implements Callable<Integer> {
     private Path out = Path.of("");
 
     @Option(names = "--topology", paramLabel = "T", description = "A shipped topology or a file. Default: compact.")
-    private String topology = "compact";
+    private @Nullable String topology;
 
     @Option(
             names = "--mix",
@@ -30,15 +36,27 @@ final class CapacityCommand implements Callable<Integer> {
     @Option(names = "--hold", paramLabel = "SECONDS", description = "How long the rate must be held. Default: 10.")
     private int holdSeconds = 10;
 
+    @ArgGroup(exclusive = false, heading = MachineOptions.HEADING)
+    private @Nullable MachineOptions several;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (holdSeconds < 1 || holdSeconds > 3_600) {
             throw new InputException("--hold must be from 1 to 3600 seconds");
         }
+        Duration hold = Duration.ofSeconds(holdSeconds);
+        if (several != null) {
+            MachineOptions.refuseTopology(topology);
+            Measurement found =
+                    Capacity.record(several.machine(null), ScenarioReader.mix(mix), hold, out, System.err::println);
+            System.out.println(found.summary());
+            System.out.println(MachineOptions.recordedIn(out));
+            return found.held().held() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
         CapacityReport report = Capacity.measure(
-                Topology.load(topology),
+                Topology.load(requireNonNullElse(topology, "compact")),
                 ScenarioReader.mix(mix),
-                Duration.ofSeconds(holdSeconds),
+                hold,
                 out,
                 System.err::println);
         System.out.println(report.summary());

@@ -6,10 +6,7 @@ import dev.tallowpay.harness.drill.DrillOptions;
 import dev.tallowpay.harness.drill.Reports;
 import dev.tallowpay.harness.report.Summary;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -26,36 +23,24 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--policy", paramLabel = "P", description = "coordinated (the default), or one to compare it with.")
     private String policy = "coordinated";
 
-    @ArgGroup(exclusive = false, heading = "%nOn several machines, run the same command on each with its own --host:%n")
+    @ArgGroup(exclusive = false, heading = MachineOptions.HEADING)
     private @Nullable Several several;
 
-    static final class Several {
-        @Option(names = "--dir", paramLabel = "D", required = true, description = "A copy of one folder from 'init'.")
-        private Path dir = Path.of("");
-
-        @Option(names = "--host", paramLabel = "H", required = true, description = "This machine in D's topology.")
-        private String host = "";
-
+    static final class Several extends MachineOptions {
         @Option(
                 names = "--start-at",
                 paramLabel = "TIME",
                 description = "When the warm-up ends, such as 2030-01-31T12:00:00Z. Default: the machines agree on it.")
         private @Nullable Instant startAt;
-
-        @Option(names = "--load-hosts", paramLabel = "H", split = ",", description = "Who sends load. Default: all.")
-        private List<String> loadHosts = new ArrayList<>();
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        DrillOptions.Machine machine = several == null
-                ? null
-                : new DrillOptions.Machine(several.dir, several.host, several.loadHosts, several.startAt);
+        DrillOptions.Machine machine = several == null ? null : several.machine(several.startAt);
         DrillOptions options = scenario.drill(RunOptions.policy(policy), machine);
         if (machine != null) {
             Drill.record(options, System.err::println);
-            System.out.println(
-                    "Recorded in " + options.out() + ". Gather every machine's folder, and run 'check' on them.");
+            System.out.println(MachineOptions.recordedIn(options.out()));
             return ExitCode.OK;
         }
         Report report = Drill.run(options, System.err::println);

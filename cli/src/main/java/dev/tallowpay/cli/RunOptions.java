@@ -28,8 +28,8 @@ final class RunOptions {
         if (capacityPerS != null && !(capacityPerS >= 1 && capacityPerS <= 1e7)) {
             throw new InputException("--capacity must be from 1 to 10,000,000 requests a second");
         }
-        if (machine != null && topology != null) {
-            throw new InputException("with --host the topology is that of --dir; leave out --topology");
+        if (machine != null) {
+            MachineOptions.refuseTopology(topology);
         }
         return new DrillOptions(scenario, out, topology, policy, seed, capacityPerS, machine);
     }

@@ -14,41 +14,44 @@ import dev.tallowpay.harness.load.Stream;
 import dev.tallowpay.harness.load.Trial;
 import dev.tallowpay.harness.load.Workload;
 import dev.tallowpay.policies.PolicyName;
-import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Measures the highest open-loop rate that a cluster holds with 99.9% good answers and p99 of 50 ms at most. */
 public final class Capacity {
     private static final Duration QUICK_CONFIRMATION = Duration.ofSeconds(4);
 
-    private final Consumer<String> notes;
-    private final List<Trial> trials = new ArrayList<>();
-    private final Map<String, Double> cpuUsByTier = new LinkedHashMap<>();
+    /** Several machines' histories are judged later, by {@code check}, which writes {@code report.json}. */
+    private static final String JOINT_JSON = "capacity.json";
 
-    private Capacity(Consumer<String> notes) {
-        this.notes = notes;
-    }
+    private Capacity() {}
 
     /** Measures, audits the store, checks the history, and writes {@code report.json}. */
     public static CapacityReport measure(
             Topology topology, Workload workload, Duration confirmation, Path out, Consumer<String> notes)
             throws IOException, InterruptedException {
         Drill.clear(out);
-        Capacity capacity = new Capacity(notes);
-        Optional<Trial> best = capacity.search(topology, workload, confirmation, out, true);
+        Measurement found = search(Placing.alone(topology, out), workload, confirmation, true, notes);
         notes.accept("checking the history");
-        CapacityReport report = capacity.report(best, Checker.check(List.of(out)));
+        CapacityReport report = report(found, Checker.check(List.of(out)));
         Json.write(out.resolve(Reports.JSON), report);
         return report;
+    }
+
+    /** Plays this machine's part of a search on several, and records it without judging the history. */
+    public static Measurement record(
+            DrillOptions.Machine machine, Workload workload, Duration confirmation, Path out, Consumer<String> notes)
+            throws IOException, InterruptedException {
+        Drill.clear(out);
+        Measurement found = search(Placing.among(machine, out), workload, confirmation, true, notes);
+        Json.write(out.resolve(JOINT_JSON), found);
+        return found;
     }
 
     /** A quicker measurement, on a cluster of its own, that leaves no record. */
@@ -57,9 +60,11 @@ public final class Capacity {
         notes.accept("measuring capacity first; --capacity skips this");
         Path scratch = Files.createTempDirectory(Files.createDirectories(out), "capacity");
         try {
-            Trial best = new Capacity(notes)
-                    .search(topology, workload, QUICK_CONFIRMATION, scratch, false)
-                    .orElseThrow(() -> new IOException("no rate was held with p99 within 50 ms; is the machine busy?"));
+            Trial best = search(Placing.alone(topology, scratch), workload, QUICK_CONFIRMATION, false, notes)
+                    .held();
+            if (!best.held()) {
+                throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
+            }
             notes.accept("capacity is %,.0f requests/s".formatted(best.offeredPerS()));
             return Math.round(best.offeredPerS());
         } finally {
@@ -67,86 +72,53 @@ public final class Capacity {
         }
     }
 
-    private Optional<Trial> search(
-            Topology topology, Workload workload, Duration confirmation, Path out, boolean audited)
+    private static Measurement search(
+            Placing placing, Workload workload, Duration confirmation, boolean audited, Consumer<String> notes)
             throws IOException, InterruptedException {
-        Placing placing = Placing.alone(topology, out);
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
             stage.up(notes);
-
-            try (LoadGenerator generator = stage.generator(smooth(workload), 1, notes)) {
-                generator.preload();
+            try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, notes);
+                    LoadGenerator generator = placing.sendsLoad()
+                            ? stage.generator(smooth(workload), placing.loadParts(), notes)
+                            : null) {
+                others.preload(generator);
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
-                Optional<Trial> best = new CapacitySearch(
-                                (rate, length, untilLost) -> trial(generator, resources, rate, length, untilLost))
-                        .find(confirmation);
+                JointTrials trials = new JointTrials(placing, others, resources, generator, notes);
+                Trial best = new CapacitySearch(trials).find(confirmation).orElse(Trial.NONE);
                 if (audited) {
-                    generator.audit();
-                    Json.write(
-                            placing.part().drillLog(),
-                            new DrillLog(
-                                    "capacity",
-                                    PolicyName.COORDINATED.label(),
-                                    stage.size(),
-                                    "",
-                                    List.of(),
-                                    List.of(),
-                                    List.of(),
-                                    List.of(),
-                                    true,
-                                    List.of(),
-                                    Map.of()));
+                    Json.write(placing.part().drillLog(), log(stage));
+                    others.auditAndPart(generator);
                 }
-                return best;
+                return trials.measurement(best);
             }
         }
     }
 
-    private Trial trial(LoadGenerator generator, Resources resources, double rate, Duration length, boolean untilLost)
-            throws IOException, InterruptedException {
-        double[] before = resources.sample().cpuS();
-        Trial trial = generator.trial(rate, length, untilLost);
-        double[] after = resources.sample().cpuS();
-        double requests = Math.max(1, generator.progress().organic());
-        for (Tier tier : Tier.values()) {
-            cpuUsByTier.put(tier.label(), (after[tier.ordinal()] - before[tier.ordinal()]) * 1e6 / requests);
-        }
-        trials.add(trial);
-        notes.accept("%,9.0f/s for %5s %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s"
-                .formatted(
-                        rate,
-                        untilLost ? "up to" : "",
-                        length.toMillis() / 1e3,
-                        100 * trial.goodShare(),
-                        trial.p99Ms(),
-                        cpuUs(),
-                        trial.held() ? "held" : trial.generatorLagged() ? "the generator lagged" : "not held"));
-        return trial;
+    private static DrillLog log(Stage stage) {
+        return new DrillLog(
+                "capacity",
+                PolicyName.COORDINATED.label(),
+                stage.size(),
+                "",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                true,
+                List.of(),
+                Map.of());
     }
 
-    private double cpuUs() {
-        return cpuUsByTier.values().stream().mapToDouble(Double::doubleValue).sum();
-    }
-
-    private CapacityReport report(Optional<Trial> best, Report history) {
+    private static CapacityReport report(Measurement found, Report history) {
         Report.Verdict verdict = history.verdict();
         List<String> voidCauses = new ArrayList<>(history.voidCauses());
-        if (best.isEmpty() && verdict == Report.Verdict.PASS) {
-            verdict = trials.getLast().generatorLagged() ? Report.Verdict.VOID : Report.Verdict.FAIL;
+        if (!found.held().held() && verdict == Report.Verdict.PASS) {
+            verdict = found.trials().getLast().generatorLagged() ? Report.Verdict.VOID : Report.Verdict.FAIL;
             if (verdict == Report.Verdict.VOID) {
                 voidCauses.add("the generator lagged even at the lowest rate");
             }
         }
-        Trial trial = best.orElse(new Trial(0, 0, 0, 0, 0, false));
-        return new CapacityReport(
-                verdict,
-                voidCauses,
-                history,
-                Runtime.getRuntime().availableProcessors(),
-                trial,
-                cpuUs(),
-                cpuUsByTier,
-                trials);
+        return new CapacityReport(verdict, voidCauses, history, found);
     }
 
     /** Capacity is that of the workload's requests, in its opening proportions, from well-behaved devices. */

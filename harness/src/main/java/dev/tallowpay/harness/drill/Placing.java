@@ -3,12 +3,12 @@ package dev.tallowpay.harness.drill;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,8 +28,10 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
     /** Works on a copy of the machine's cluster folder, which can therefore serve many drills. */
     static Placing among(DrillOptions.Machine machine, Path out) throws IOException {
         Cluster original = Cluster.open(machine.dir()).onHost(machine.host());
-        if (original.slots(Tier.STORE).stream().map(original::dataDir).anyMatch(Files::exists)) {
-            throw new InputException(machine.dir() + " holds data; a drill needs a folder fresh from 'init'");
+        for (Slot store : original.slots(Tier.STORE)) {
+            if (Folders.hasContents(original.dataDir(store))) {
+                throw new InputException(machine.dir() + " holds data; a drill needs a folder fresh from 'init'");
+            }
         }
         machine.loadHosts().forEach(original::onHost);
         List<String> hosts =
@@ -43,6 +45,11 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
         Part part = new Part(out, order.indexOf(machine.host()));
         Folders.copy(machine.dir(), Stage.clusterDir(part));
         return new Placing(Cluster.open(Stage.clusterDir(part)).onHost(machine.host()), part, senders.size(), true);
+    }
+
+    /** How many machines the cluster has. */
+    int parts() {
+        return shared ? cluster.topology().hosts().size() : 1;
     }
 
     boolean sendsLoad() {

@@ -53,21 +53,15 @@ final class Run {
         Placing placing = placing();
         try (Stage stage = new Stage(placing.cluster(), placing.part(), options.policy(), scenario.faults())) {
             stage.up(progress);
-            Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, progress);
-            try (LoadGenerator generator =
-                    placing.sendsLoad() ? stage.generator(workload, placing.loadParts(), progress) : null) {
-                others.meet("started");
+            try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, progress);
+                    LoadGenerator generator =
+                            placing.sendsLoad() ? stage.generator(workload, placing.loadParts(), progress) : null) {
                 if (generator != null) {
                     generator.reserveMemory();
-                    generator.preload();
                 }
-                others.meet("preloaded");
+                others.preload(generator);
                 Json.write(placing.part().drillLog(), play(stage, generator, others));
-                others.meet("ran");
-                if (generator != null) {
-                    generator.audit();
-                }
-                others.part();
+                others.auditAndPart(generator);
             }
         }
     }

@@ -130,7 +130,8 @@ final class DiskFaults {
                 .sum();
     }
 
-    private Path dataDir(Slot node) {
-        return fleet.cluster().dataDir(node);
+    /** It may be a link to another disk. */
+    private Path dataDir(Slot node) throws IOException {
+        return Files.createDirectories(fleet.cluster().dataDir(node)).toRealPath();
     }
 }

@@ -21,7 +21,22 @@ public final class Folders {
     public static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(to.resolve("..").normalize());
         for (Path path : parentsFirst(from)) {
-            Files.copy(path, to.resolve(from.relativize(path)));
+            Path copy = to.resolve(from.relativize(path));
+            if (Files.isSymbolicLink(path)) {
+                Files.createSymbolicLink(copy, path.toRealPath());
+            } else {
+                Files.copy(path, copy);
+            }
+        }
+    }
+
+    /** Whether the folder, or the one that it links to, exists and has anything in it. */
+    public static boolean hasContents(Path folder) throws IOException {
+        if (!Files.exists(folder)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.findAny().isPresent();
         }
     }
 

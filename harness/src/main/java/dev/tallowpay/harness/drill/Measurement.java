@@ -1,0 +1,29 @@
+package dev.tallowpay.harness.drill;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tallowpay.harness.load.Trial;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a search for capacity found. Figures are those of the confirming trial, over all machines.
+ *
+ * @param cores how many the nodes and the generators could use between them
+ * @param held {@link Trial#NONE} if no rate was
+ * @param trials every rate that was tried, in order
+ */
+public record Measurement(
+        int cores,
+        @JsonUnwrapped Trial held,
+        double serverCpuUsPerRequest,
+        Map<String, Double> cpuUsPerRequestByTier,
+        List<Trial> trials) {
+
+    /** As text for a terminal. */
+    public String summary() {
+        StringBuilder text = new StringBuilder("Capacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
+                .formatted(held.offeredPerS(), cores, held.p50Ms(), held.p99Ms(), serverCpuUsPerRequest));
+        cpuUsPerRequestByTier.forEach((tier, micros) -> text.append(", %s %.1f".formatted(tier, micros)));
+        return text.toString();
+    }
+}

@@ -22,6 +22,10 @@ public record CapacityReport(
 
     /** As text for a terminal. */
     public String summary() {
-        return String.join(System.lineSeparator(), Summary.findings(history.findings()), measurement.summary(), Summary.verdict(verdict, voidCauses));
+        return String.join(
+                System.lineSeparator(),
+                Summary.findings(history.findings()),
+                measurement.summary(),
+                Summary.verdict(verdict, voidCauses));
     }
 }

@@ -21,8 +21,9 @@ public record Measurement(
 
     /** As text for a terminal. */
     public String summary() {
-        StringBuilder text = new StringBuilder("Capacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
-                .formatted(held.offeredPerS(), cores, held.p50Ms(), held.p99Ms(), serverCpuUsPerRequest));
+        StringBuilder text = new StringBuilder(
+                "Capacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
+                        .formatted(held.offeredPerS(), cores, held.p50Ms(), held.p99Ms(), serverCpuUsPerRequest));
         cpuUsPerRequestByTier.forEach((tier, micros) -> text.append(", %s %.1f".formatted(tier, micros)));
         return text.toString();
     }

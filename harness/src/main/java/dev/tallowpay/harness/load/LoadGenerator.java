@@ -46,9 +46,16 @@ public final class LoadGenerator implements AutoCloseable {
     private static final int MAX_LANES = 8;
     private static final double TRIAL_LAG_LIMIT_MS = 20;
 
+    /**
+     * Fills the gaps between trials. A gateway takes a silence for an outage, after which it holds
+     * traffic near its former rate for 20 s, and a higher trial would then measure that hold.
+     */
+    private static final double TRICKLE_PER_GATEWAY_PER_S = 100;
+
     private final World world;
     private final Lanes lanes;
-    private int trials;
+    private int offers;
+    private @Nullable Session trickle;
     private Played played;
     private volatile Progress progress = Progress.none();
     private boolean closed;
@@ -106,16 +113,14 @@ public final class LoadGenerator implements AutoCloseable {
         long from = System.nanoTime();
         long start = from + TRIAL_LEAD_IN.toNanos();
         long end = start + duration.toNanos();
-        Session session = new Session(lanes, false, start, end);
-        List<Stream> streams = world.workload().streams();
-        double weights = streams.stream()
-                .mapToDouble(stream -> weight(stream, Rate::firstPerSecond))
-                .sum();
-        trials++;
-        for (int i = 0; i < streams.size(); i++) {
-            Rate rate = Rate.steady(perSecond * weight(streams.get(i), Rate::firstPerSecond) / weights);
-            session.play(i, new Arrivals.Poisson(rate), new Span(from, end, start, climb(from, start)), 1 + trials);
+        double tricklePerS =
+                TRICKLE_PER_GATEWAY_PER_S * world.target().gateways().size();
+        LongToDoubleFunction climb = climb(from, start);
+        LongToDoubleFunction volume = at -> Math.max(Math.min(1, tricklePerS / perSecond), climb.applyAsDouble(at));
+        if (trickle != null) {
+            trickle.stop();
         }
+        Session session = offer(perSecond, new Span(from, Long.MAX_VALUE, start, volume), end);
         double requests =
                 perSecond * seconds(duration.toNanos()) / world.settings().parts();
         boolean lost;
@@ -127,6 +132,8 @@ public final class LoadGenerator implements AutoCloseable {
         } while (!lost && System.nanoTime() < end);
         double seconds = seconds(Math.min(end, System.nanoTime()) - start);
         session.stop();
+        long stopped = System.nanoTime();
+        trickle = offer(tricklePerS, new Span(stopped, Long.MAX_VALUE, stopped, _ -> 1), stopped);
         session.drain();
         progress = session.progress();
 
@@ -139,6 +146,28 @@ public final class LoadGenerator implements AutoCloseable {
                 latency.getValueAtPercentile(50) / 1e3,
                 latency.getValueAtPercentile(99) / 1e3,
                 lag(session).percentile99Ms() > TRIAL_LAG_LIMIT_MS);
+    }
+
+    private Session offer(double perSecond, Span span, long measuredUntil) throws IOException, InterruptedException {
+        Session session = new Session(lanes, false, span.zero(), measuredUntil);
+        List<Stream> streams = world.workload().streams();
+        double weights = streams.stream()
+                .mapToDouble(stream -> weight(stream, Rate::firstPerSecond))
+                .sum();
+        offers++;
+        for (int i = 0; i < streams.size(); i++) {
+            Rate rate = Rate.steady(perSecond * weight(streams.get(i), Rate::firstPerSecond) / weights);
+            session.play(i, new Arrivals.Poisson(rate), span, 1 + offers);
+        }
+        return session;
+    }
+
+    private void endTrials() throws IOException, InterruptedException {
+        if (trickle != null) {
+            trickle.stop();
+            trickle.drain();
+            trickle = null;
+        }
     }
 
     private static double weight(Stream stream, ToDoubleFunction<Rate> reading) {
@@ -164,6 +193,7 @@ public final class LoadGenerator implements AutoCloseable {
      * @param holdOn keeps the load going past the workload's duration for as long as it is true
      */
     public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
+        endTrials();
         Workload workload = world.workload();
         long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
         long endAt = startAt + workload.duration().toNanos();
@@ -220,6 +250,7 @@ public final class LoadGenerator implements AutoCloseable {
      * cluster that does not answer is no error here: the record says so, and the run cannot pass.
      */
     public void audit() throws IOException, InterruptedException {
+        endTrials();
         String failure = "";
         try {
             FinalRead.run(lanes, world.settings());

@@ -60,7 +60,7 @@ final class JointTrials implements CapacitySearch.Trials {
                         .toArray());
         double[] counts = sum(
                 "counts",
-                generator == null ? 0 : generator.progress().organic(),
+                generator == null ? 0 : (double) generator.progress().organic(),
                 Runtime.getRuntime().availableProcessors());
         for (Tier tier : Tier.values()) {
             cpuUsByTier.put(tier.label(), cpuS[tier.ordinal()] * 1e6 / Math.max(1, counts[0]));

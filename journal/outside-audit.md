@@ -10,10 +10,23 @@ source was for the lines that its planted defects replace.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Client | HTTP/1.1 on asyncio, a connection for each request in progress, 600 requests/s a process | HTTP/2 is what the harness already covers. |
+| Client | HTTP/1.1 on asyncio, a connection for each request in progress, 600 requests/s a process | HTTP/2 was left to the harness, until the gateway got framing of its own (below). |
 | Power loss | An ext4 image on a loop device, shut down without a flush, with an unsynced file as witness | `kill -9` keeps the page cache. |
 | Cutting a node off | nftables on the ports that `ss` shows for its pid | A namespace for each node needs a multi-host topology and a command for each node. The price is that new connections within each side are blocked too. |
 | Telling a starved machine | The generator's own lag in the same span | Nothing else was tried. On 12 cores shared with builds it reached 1 s; on 8 cores of its own the p99 is 2 to 20 ms in most rounds, but up to 250 ms while all 15 JVMs start at once. |
+
+## Reaching further
+
+The first audit left out HTTP/2, several machines, upgrades and checkpoints. Its rounds, limits and default load stayed as they were,
+so that results can be compared across commits. What is new is an option, or a stricter reading of the same record.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| An HTTP/2 client | The `h2` library, at 300 requests/s a process. It shares nothing with the gateway or the harness, and polices flow control. | curl cannot leave a stream unfinished or close a window. Framing of our own would share our reading of the RFC. `h2` treats `GOAWAY` as the end, so that one frame is taken out before it. |
+| Protocol corners | Trials on a quiet cluster, 30 s | Under load, a missing answer cannot be told from shedding. |
+| Several machines | The audit sends load and judges; the operator makes the faults and lists their times | Making faults from afar needs a remote shell or an agent. The price is that the audit cannot know that a fault took hold. |
+| A rebuild from a checkpoint | Replays of one top-up with the longest names, sent by `h2load`, until the log is trimmed: 25 s with three rebuilds | Shorter segments would not be the default settings. |
+| Upgrades | The same run goes on across `kill -9` of the old build, so its writes are checked like any others | A stored folder shows only the states that someone thought of. |
 
 ## It can fail
 
@@ -22,6 +35,9 @@ source was for the lines that its planted defects replace.
 | `no-sync` | `power-loss` | 3,711 of 15,150 |
 | `no-key-check` | `ledger-stall` | 747 of 16,740 |
 | `trust-own-disk` | `lost-disks` | 1,471 of 21,136 |
+
+The later checks were tried on a real record with seven answers altered, such as a gap in a polled page, a decline without cause and a
+ticket beyond the caller's patience. Each was reported, in its own row.
 
 ## What it found
 
@@ -39,7 +55,23 @@ Its first three full runs, of about 290,000 requests each, found no lost, double
 Trying the API by hand found three more. A key sent in quotes was another key when closed in quotes, so a paid order could be
 reported `not_applied`. A top-up for `shopper:ann` paid an account of that whole name. A cursor beyond the end of a feed was accepted.
 
-## A wrong guess
+The longer reach found no wrong answer either. It found these:
+
+| Fault | Measured |
+|---|---|
+| After a real power cut `cluster.json` and the files in `run/` were empty: they had been renamed without a sync. | `status` took every host's nodes for its own, and `start` launched a gateway on ports 1, 5 and 6. The one-machine round had missed it, because only the stores' folders lose power there. Mended by "Make a folder's own records outlast a power cut". |
+| A close that met a frozen gateway was booked behind the backlog. | A hint of 19 s |
+| A thawed gateway left its backlog unanswered for 300 ms. | Refusal p99 469 ms; 117 ms once that was mended |
+| A gateway that started while all pricing was down took connections and held their requests. | Refusal p99 1,017 ms; then 14 ms |
+
+## Wrong guesses
 
 The first check of closes counted from the end of the last fault before the answer. With a fault every 13 s, that excused any
 wait: it reported 10.3 s for a run in which a close took 45 s. It now adds up all the time between the rounds.
+That was still too kind: a later round that began during a 19 s wait was taken off it. A hint is now also judged by itself.
+
+The HTTP/2 client first noted an answer's time after parsing it. Behind a burst of 600 that added 100 ms, which was blamed on the
+gateway until a process that spoke HTTP/1.1 showed the difference. It now notes when the bytes were read.
+
+After a power cut a replica would not start, over empty table files. They were exactly the files of the backup from which it had
+been restored a minute before, with `cp` and no `sync`. All that the node had written itself was whole.

@@ -54,7 +54,7 @@ public final class CoordinatedEdge implements Edge {
     private final Paths paths;
     private final Reception reception;
     private final StaleWorkFilter staleWork;
-    private final Waking waking;
+    private final CatchUp catchUp;
     private final Trickle lateBookings;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
@@ -71,13 +71,13 @@ public final class CoordinatedEdge implements Edge {
                 new UnansweredIntentions(loop, clock, neighbours),
                 RowHold.start(loop, clock, neighbours, memory));
         staleWork = new StaleWorkFilter(loop);
-        waking = new Waking(loop.nanos());
+        catchUp = new CatchUp(loop.nanos());
         lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
     }
 
     @Override
-    public boolean abandons(long arrivedAt) {
-        return waking.abandons(arrivedAt, loop.previousPoll(), loop.nanos());
+    public boolean abandons(long waitingSince, boolean wasCutOff) {
+        return catchUp.abandons(waitingSince, wasCutOff, loop.previousPoll(), loop.nanos());
     }
 
     /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */

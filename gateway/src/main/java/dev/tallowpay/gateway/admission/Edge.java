@@ -18,9 +18,11 @@ public interface Edge {
     /**
      * Asked at every read and accept, before a byte is decoded.
      *
-     * @return whether the requests in input of this age get no answer at all
+     * @param waitingSince the earliest moment from which the input could have waited for this process
+     * @param wasCutOff whether it piled up at the caller before that, while the link was cut
+     * @return whether its requests get no answer at all
      */
-    default boolean abandons(long arrivedAt) {
+    default boolean abandons(long waitingSince, boolean wasCutOff) {
         return false;
     }
 

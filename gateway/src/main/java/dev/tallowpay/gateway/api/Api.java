@@ -49,8 +49,8 @@ public final class Api implements RequestHandler {
     }
 
     @Override
-    public boolean abandons(long arrivedAt) {
-        return edge.abandons(arrivedAt);
+    public boolean abandons(long waitingSince, boolean wasCutOff) {
+        return edge.abandons(waitingSince, wasCutOff);
     }
 
     @Override

@@ -55,12 +55,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             readAt = now();
             all.horizon().socketRead();
             age.beginRead(all.horizon().nanos());
-            abandoning = all.handler().abandons(age.arrivedAt());
         }
         lastBufferFull = !input.isWritable();
         if (session != null) {
             session.onInput(input.readableBytes());
         }
+        abandoning = all.handler().abandons(age.waitingSince(), age.pinnedByCut());
         context.fireChannelRead(input);
     }
 

@@ -84,7 +84,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         long now = connection.now();
         OptionalLong cutAt = link.onInput(now);
         if (cutAt.isPresent() || connection.inputWaited()) {
-            connection.age().pin(cutAt.orElse(connection.age().arrivedAt()));
+            InputAge age = connection.age();
+            cutAt.ifPresentOrElse(age::pinAtCut, () -> age.pin(age.arrivedAt()));
             backlogPingAt = now;
             backlogPing = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
             ping(backlogPing);

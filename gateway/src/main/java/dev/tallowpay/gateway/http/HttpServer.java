@@ -82,7 +82,8 @@ public final class HttpServer {
     private void onAccepted(ChannelHandlerContext listening, Channel channel) {
         long horizon = connections.horizon().nanos();
         channel.attr(CONNECTED_AFTER).set(horizon);
-        boolean late = connections.handler().abandons(horizon) || loop.nanos() - horizon > Connection.PAUSE_NANOS;
+        boolean late =
+                connections.handler().abandons(horizon, false) || loop.nanos() - horizon > Connection.PAUSE_NANOS;
         if (late && latecomers.size() < BACKLOG) {
             latecomers.add(() -> listening.fireChannelRead(channel));
         } else {

@@ -9,6 +9,7 @@ final class InputAge {
     private boolean leftUnread;
     private long leftAt;
     private boolean pinned;
+    private boolean byCut;
     private long pinnedAt;
 
     /** Input may have waited with the connection in the accept queue, where no poll sees it. */
@@ -41,9 +42,16 @@ final class InputAge {
         pinned = true;
     }
 
+    /** The same, for input that the network held up. */
+    void pinAtCut(long cutAt) {
+        pin(cutAt);
+        byCut = true;
+    }
+
     /** All further input is known to have been sent after {@code sentAfter}. */
     void unpin(long sentAfter) {
         pinned = false;
+        byCut = false;
         if (sentAfter - arrivedAt > 0) {
             arrivedAt = sentAfter;
         }
@@ -51,6 +59,15 @@ final class InputAge {
 
     boolean pinned() {
         return pinned;
+    }
+
+    boolean pinnedByCut() {
+        return byCut;
+    }
+
+    /** Since when the input may have waited for this process, as opposed to the link. */
+    long waitingSince() {
+        return byCut ? arrivedAt : arrivedAt();
     }
 
     long arrivedAt() {

@@ -8,8 +8,8 @@ public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
     void handle(Inbound request, Consumer<Outbound> respond);
 
-    /** Whether requests that arrived at this time are ended without an answer. Asked at every read and accept. */
-    default boolean abandons(long arrivedAt) {
+    /** Whether the requests in some input are ended without an answer. Asked at every read and accept. */
+    default boolean abandons(long waitingSince, boolean wasCutOff) {
         return false;
     }
 

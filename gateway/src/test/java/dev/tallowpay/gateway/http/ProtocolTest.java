@@ -134,7 +134,7 @@ class ProtocolTest {
         AtomicBoolean abandoning = new AtomicBoolean(true);
         Edge waking = new Edge() {
             @Override
-            public boolean abandons(long arrivedAt) {
+            public boolean abandons(long waitingSince, boolean wasCutOff) {
                 return abandoning.get();
             }
 

@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class WakingTest {
+class CatchUpTest {
     private static final long MILLI = 1_000_000;
 
-    private final Waking waking = new Waking(0);
+    private final CatchUp catchUp = new CatchUp(0);
+    private boolean wasCutOff;
 
     /** Reads once a millisecond in one long turn, and counts the reads that are answered. */
-    private long answered(long arrivedMs, long pollMs, long fromMs, long toMs) {
+    private long answered(long deliveredMs, long pollMs, long fromMs, long toMs) {
         return LongStream.range(fromMs, toMs)
-                .filter(now -> !waking.abandons(arrivedMs * MILLI, pollMs * MILLI, now * MILLI))
+                .filter(now -> !catchUp.abandons(deliveredMs * MILLI, wasCutOff, pollMs * MILLI, now * MILLI))
                 .count();
     }
 
@@ -39,7 +40,12 @@ class WakingTest {
     }
 
     @Test
-    void nothingIsAbandonedThatWaitedOnALinkWhileTheLoopRan() {
-        assertThat(answered(1_000, 4_995, 5_000, 5_300)).isEqualTo(300);
+    void whatAHealedLinkDeliversIsAnsweredForAsLongAsTheLoopKeepsUp() {
+        wasCutOff = true;
+        for (long ms = 5_000; ms < 5_300; ms += 10) {
+            assertThat(answered(ms - 10, ms - 10, ms, ms + 10)).isEqualTo(10);
+        }
+
+        assertThat(answered(5_300, 5_300, 5_300, 5_600)).isBetween(50L, 60L);
     }
 }

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.http;
 
 import dev.tallowpay.rpc.Loop;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** HTTP/1.1 and HTTP/2 on one port, on the node's loop. It knows nothing of the API. */
 public final class HttpServer {
     private static final int BACKLOG = 8_192;
+
+    /** Of up to 64 KiB each, from one connection. More would keep other callers waiting behind its backlog. */
+    private static final int READS_PER_TURN = 4;
 
     /** For requests that were already on their way when we announced the close. */
     private static final Duration GRACE = Duration.ofSeconds(1);
@@ -66,6 +70,9 @@ public final class HttpServer {
                         onAccepted(context, (Channel) accepted);
                     }
                 })
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<>() {

@@ -12,7 +12,9 @@ import dev.tallowpay.gateway.kit.Http1Wire;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayOutputStream;
@@ -45,7 +47,7 @@ import javax.net.ssl.TrustManagerFactory;
  * new token, key and trace. Run it with bench/gateway/run.
  *
  * <p>Arguments: a folder with cert.pem and key.pem, then any of {@code http1}, {@code tls}, {@code huffman}, {@code
- * refuse}, {@code parsed} (refuse only once the body is parsed), {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
+ * refuse}, {@code parsed} or {@code unread} (refuse after parsing the body, or before checking the token), {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
  */
 public final class GatewayBenchmark {
     private static final int CLIENTS = 6;
@@ -71,6 +73,11 @@ public final class GatewayBenchmark {
             @Override
             public void submit(Attempt attempt, Consumer<Verdict> done) {
                 done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
+            }
+
+            @Override
+            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                return options.contains("unread");
             }
 
             @Override
@@ -150,7 +157,7 @@ public final class GatewayBenchmark {
         wire.write(requests.toByteArray());
         for (int i = 0; i < batch; i++) {
             Answer answer = wire.read();
-            if (!answer.body().contains(options.contains("refuse") ? "\"stalled\"" : "\"total\":2598")) {
+            if (!answer.body().contains(options.contains("refuse") ? "\"status\":503" : "\"total\":2598")) {
                 throw new IllegalStateException("wrong answer: " + answer);
             }
         }

@@ -92,6 +92,9 @@ public final class Gateway {
     /** Writes what has gathered. To be called at the end of every tick. */
     public void flush(long nanoTime) {
         now = nanoTime;
+        while (!waiting.isEmpty() && dialHangs()) {
+            overflow(waiting.remove());
+        }
         if (!pings.isEmpty()) {
             flushPings();
         }

@@ -5,20 +5,11 @@ opening_credit: 100_000_000
 gateway:
   nodes: 40
   heap_mib: 256
-  turn_pause: 4ms
-  jvm_flags: [-XX:+UseTransparentHugePages]
-pricing:
-  nodes: 120
-  heap_mib: 256
-  turn_pause: 3ms
-  jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
-ledger:
-  nodes: 60
-  heap_mib: 128
-  turn_pause: 3ms
-  jvm_flags: [-XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1]
-store:
-  nodes: 30
-  heap_mib: 512
-  turn_pause: 1ms
-  jvm_flags: [-XX:+UseTransparentHugePages]
+  turn_pause: 5ms
+  jvm_flags: &flags
+    - -XX:+UseTransparentHugePages
+    # Code that runs once a turn would take minutes to reach the usual 2^16 calls, and so the optimising compiler.
+    - -XX:Tier2InvokeNotifyFreqLog=13
+pricing: {nodes: 120, heap_mib: 256, turn_pause: 2ms, jvm_flags: *flags}
+ledger: {nodes: 60, heap_mib: 128, turn_pause: 2ms, jvm_flags: *flags}
+store: {nodes: 30, heap_mib: 768, turn_pause: 1ms, jvm_flags: *flags}

@@ -8,8 +8,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -52,11 +54,13 @@ final class Readiness {
         List<Slot> gateways = local.isEmpty() ? cluster.slots(Tier.GATEWAY).subList(0, 1) : local;
         List<String> callers = oneCallerForEachShard();
         try (ApiClient api = new ApiClient(cluster)) {
+            Map<Slot, Integer> reached = new ConcurrentHashMap<>();
             for (List<Slot> asked : List.of(gateways.subList(0, 1), gateways)) {
                 List<Slot> waiting = asked;
                 while (!waiting.isEmpty()) {
                     List<Obstacle> obstacles = waiting.stream()
-                            .gather(Gatherers.mapConcurrent(GATEWAYS_AT_ONCE, gateway -> probe(api, gateway, callers)))
+                            .gather(Gatherers.mapConcurrent(
+                                    GATEWAYS_AT_ONCE, gateway -> probe(api, gateway, callers, reached)))
                             .flatMap(Optional::stream)
                             .toList();
                     waiting = obstacles.stream().map(Obstacle::gateway).toList();
@@ -70,8 +74,11 @@ final class Readiness {
 
     private record Obstacle(Slot gateway, String description) {}
 
-    private static Optional<Obstacle> probe(ApiClient api, Slot gateway, List<String> callers) {
-        for (int shard = 0; shard < callers.size(); shard++) {
+    /** Goes on from the shard that the gateway last failed to reach: a first call down any path may be refused. */
+    private static Optional<Obstacle> probe(
+            ApiClient api, Slot gateway, List<String> callers, Map<Slot, Integer> reached) {
+        for (int shard = reached.getOrDefault(gateway, 0); shard < callers.size(); shard++) {
+            reached.put(gateway, shard);
             try {
                 // A question that was once refused counts as a retry, and an idle gateway admits few of those.
                 String lookUp = "GET /v1/keys/" + UUID.randomUUID();

@@ -44,17 +44,19 @@ final class Lane {
         List<Peer> ring = to == Tier.STORE ? roster.replicas(shard) : roster.tier(to);
         var own = new Part(self.index(), roster.tier(self.tier()).size());
         if (to == Tier.STORE) {
-            return new Lane(ring, Part.WHOLE, Part.START, new Shifts(1));
+            return new Lane(ring, Part.WHOLE, Part.START, Shifts.none());
         }
         if (to == self.tier()) {
             // Within a tier, everyone asks the same node about a shard.
-            return new Lane(ring, new Part(shard, roster.shards()), Part.START, new Shifts(1));
+            return new Lane(ring, new Part(shard, roster.shards()), Part.START, Shifts.none());
         }
         if (self.tier() != Tier.GATEWAY) {
-            return new Lane(ring, Part.WHOLE, own, new Shifts(1));
+            return new Lane(ring, Part.WHOLE, own, Shifts.none());
         }
         int lanes = lanes(roster.shards());
-        return new Lane(ring, new Part(shard % lanes, lanes), own, new Shifts(Math.ceilDiv(ring.size(), lanes)));
+        boolean oneMachine = self.address().getAddress().isLoopbackAddress();
+        return new Lane(
+                ring, new Part(shard % lanes, lanes), own, new Shifts(Math.ceilDiv(ring.size(), lanes), oneMachine));
     }
 
     List<Peer> ring() {

@@ -60,10 +60,16 @@ final class PeerClock {
         return offset - Math.abs(instant - offsetAt) / DRIFT_DIVISOR;
     }
 
-    /** The least value of the last two periods, so that a link which gets slower is learned within a second. */
+    /**
+     * The least value of the last two periods, so that a busy link which gets slower is learned within a second.
+     * A period lasts until it has a few samples: one alone may have been late, and make all that follow look early.
+     */
     private static final class RecentMinimum {
         private static final long PERIOD_NANOS = Duration.ofMillis(400).toNanos();
 
+        private static final int PERIOD_SAMPLES = 8;
+
+        private int samples;
         private long previous;
         private long current;
         private long periodStart;
@@ -75,11 +81,13 @@ final class PeerClock {
         }
 
         void add(long sample, long now) {
-            if (now - periodStart > PERIOD_NANOS) {
+            if (now - periodStart > PERIOD_NANOS && samples >= PERIOD_SAMPLES) {
+                samples = 0;
                 previous = current;
                 current = sample;
                 periodStart = now;
             }
+            samples = Math.min(PERIOD_SAMPLES, samples + 1);
             current = Math.min(current, sample);
         }
 

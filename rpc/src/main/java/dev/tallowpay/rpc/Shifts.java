@@ -14,8 +14,11 @@ final class Shifts {
     /** Shorter than the time for which a pricing node goes on polling prices that nobody asks for. */
     static final Duration ROUND = Duration.ofMillis(660);
 
-    /** Bounds a caller's links. The nodes beyond it wait until the load calls for more posts. */
+    /** Bounds a caller's links. The nodes beyond a team wait until the load calls for more posts. */
     static final int MAX_TEAM = 12;
+
+    /** Where all nodes share one machine, a further one brings no CPU, and takes some to compile its code. */
+    static final int MAX_TEAM_ON_ONE_MACHINE = 4;
 
     /** Fills a node's turns, and takes under half of a slow core. */
     private static final double POST_CALLS_PER_S = 10_000;
@@ -24,11 +27,13 @@ final class Shifts {
     private static final int SHORT_LANE = 3;
 
     private final int places;
+    private final int maxTeam;
     private int posts;
     private int team;
 
     /** @param places the nodes in the lane, rounded up */
-    Shifts(int places) {
+    Shifts(int places, boolean oneMachine) {
+        this.maxTeam = oneMachine ? MAX_TEAM_ON_ONE_MACHINE : MAX_TEAM;
         this.places = places;
         staffFor(0);
     }
@@ -36,7 +41,12 @@ final class Shifts {
     /** @param callsPerS of all callers of the lane together */
     void staffFor(double callsPerS) {
         posts = rotate() ? (int) Math.clamp(Math.ceil(callsPerS / POST_CALLS_PER_S), 1, places) : places;
-        team = Math.min(MAX_TEAM, Math.ceilDiv(places, posts));
+        team = Math.min(maxTeam, Math.ceilDiv(places, posts));
+    }
+
+    /** For a stretch that is not a lane. */
+    static Shifts none() {
+        return new Shifts(1, false);
     }
 
     boolean rotate() {

@@ -99,6 +99,16 @@ class LaneTest {
     }
 
     @Test
+    void onOneMachineFourNodesOfALaneCarryThePeak() {
+        Roster roster = roster(40, 120, 10, InetAddress.getLoopbackAddress());
+        Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).getLast(), Tier.PRICING, 1);
+        lane.carry(2_000);
+
+        assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> lane.preferred(0.5, millis)))
+                .containsOnly(12, 13, 14, 15);
+    }
+
+    @Test
     void allOfATierAskTheSameNodeOfItAboutAShard() {
         Roster roster = roster(1, 120, 10);
 
@@ -118,11 +128,15 @@ class LaneTest {
     }
 
     private static Roster roster(int gateways, int pricing, int shards) {
+        return roster(gateways, pricing, shards, InetAddress.ofLiteral("192.0.2.1"));
+    }
+
+    private static Roster roster(int gateways, int pricing, int shards, InetAddress host) {
         List<Peer> peers = new ArrayList<>();
         int[] sizes = {gateways, pricing, 1, 3 * shards};
         for (Tier tier : Tier.values()) {
             for (int i = 0; i < sizes[tier.ordinal()]; i++) {
-                peers.add(new Peer(tier, i, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)));
+                peers.add(new Peer(tier, i, new InetSocketAddress(host, 1)));
             }
         }
         return new Roster(peers);

@@ -7,6 +7,7 @@ import java.util.function.LongUnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class PeerClockTest {
     private static final long MILLI = 1_000_000;
@@ -31,5 +32,17 @@ class PeerClockTest {
 
     private static long delay(SplittableRandom random) {
         return random.nextInt(20) == 0 ? 4000 * MILLI : random.nextLong(10_000, MILLI);
+    }
+
+    @Test
+    void onAQuietLinkTwoLateFramesDoNotMakeTheNextLookEarly() {
+        long second = 1_000_000_000;
+        long late = second / 10;
+        var clock = new PeerClock(0, 0, 0);
+
+        clock.observe(second, second + late, second + late, second + late);
+        clock.observe(2 * second, 2 * second + late, 2 * second + late, 2 * second + late);
+
+        assertThat(clock.dueAt(3 * second)).isEqualTo(3 * second);
     }
 }

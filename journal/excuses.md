@@ -20,10 +20,11 @@ Only time in which a write was *seen* to be under way counts, so a generator tha
 the pieces in which the gateway wrote them, so each has its own time on the way back. Nodes now keep every late start, where they kept eight.
 
 With two drops, a hold and a delay at 25,000 checkouts a second, 9,328 of 12.4 million starts were late, and each was covered by its own attempt's
-time. Two mistakes of the meter showed on the way:
+time. These mistakes of the meter showed on the way:
 
-- A drill reported 7,000 late starts at one gateway as a drop healed. The meter gave up on a connection after one failed lookup, which would explain
-  it; the run was not kept, so that is not proved. It now keeps looking while the client's end is open.
+- Drills reported 7,000 late starts as a drop healed, and 1,192 during a delay. The first guess was a connection that the meter had given up on after one
+  failed lookup; it now keeps looking, but the starts came back. Attempts were matched to writes by their time alone, and a busy generator writes to
+  several connections in one millisecond, of which one may be seconds behind. They are now matched by port too.
 - Requests that waited for a handshake as a delay ended were charged to the gateway: p99 152 ms, of which the gateway's part was about 24.
 
 ## Several faults

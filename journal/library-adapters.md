@@ -40,6 +40,17 @@ was to count these, but the resend happens below anything that a wrapper can see
 also stops redirects for the whole process. Setting it silently could break another client, and a warning would leave the
 retries on. So `wrap` throws until the application has chosen.
 
+## Streams
+
+A stream's length is neither latency nor a stall: eight quiet subscriptions would close a gate in 150 ms, and a thousand would fill its limit. Holding a place until the
+first message fails for the same streams. So a stream passes the deadline, the queue's bound and the retry budget as it opens, and gives its place back at once.
+
+## A lull or a pause
+
+When nobody has looked at a gate for 100 ms, the calls' silence may be the caller's own pause, with the answers waiting in its socket. The gate gives that the benefit of the
+doubt once, so a service with few calls took twice as long to see a stall. The adapters' clock now has a heartbeat, and knows. It runs on the JDK's shared timer, which an
+application can block; that only brings the doubt back, and so it is not used to date requests, where a false pause would refuse them.
+
 ## Judging the examples
 
 Counting arrivals inside a service would put all the calls of a freeze into the second of the thaw, and put counters into
@@ -59,7 +70,13 @@ All runs on a shared 32-core machine, at 200 requests a second. Each cell is the
 The limits and the load were the same throughout. In the failed run on two cores, the unguarded chain beside it lost half of
 its goodput in the same second, which points at the machine. But the guarded chain lost all of it: at 200 requests a second,
 a pause of 150 ms is a stall, and is refused as one. On a starved machine the library turns slow answers into refusals, and
-their retries use up the room under 1.2. That is a real cost, and it is not fixed.
+their retries use up the room under 1.2. That is a real cost.
+
+Was it slowness, or pauses? With two and then six busy loops on the same two cores, both examples passed every time, at the same figures as on quiet cores. Stopping
+the callers and all but the last service for 250 ms every 3 s failed the gRPC chain twice in two runs, and not Spring's one run. The library's metrics showed every limit at its
+ceiling, and about 60 calls refused by the edge after some of the pauses. We had expected a limit that took the pause for a queue. It is most likely the hold after a silence: at 200 requests a second the
+pause leaves a backlog of 50, and a window of 1,000 with a full retry budget has room for 33. Letting the backlog through would pass the check and break the bound at any
+higher rate, so the library was left as it is.
 
 The unguarded gRPC chain was expected to fail, and does not. Nothing in it times out within 4 s, so nothing retries. The
 check shows that the guarded chain keeps its bounds while refusing fast, not that this chain needed it. The unguarded Spring

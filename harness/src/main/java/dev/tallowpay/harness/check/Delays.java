@@ -20,7 +20,7 @@ final class Delays {
     /** After a stall, a loop has this long to read the answers that were waiting. */
     private static final long CATCHING_UP_US = 20_000;
 
-    private record Link(int loop, int gateway) {}
+    private record Link(int loop, int gateway, int port) {}
 
     private final Faults faults;
 
@@ -36,7 +36,8 @@ final class Delays {
                 Delay delay = entry.getDelay();
                 NavigableMap<Long, Long> ofItsKind = delay.getCause() == Delay.Cause.STALL
                         ? stalls.computeIfAbsent(delay.getLoop(), _ -> new TreeMap<>())
-                        : trips.computeIfAbsent(new Link(delay.getLoop(), delay.getGateway()), _ -> new TreeMap<>());
+                        : trips.computeIfAbsent(
+                                new Link(delay.getLoop(), delay.getGateway(), delay.getPort()), _ -> new TreeMap<>());
                 ofItsKind.put(delay.getFromUs() - startUs, delay.getToUs() - startUs);
             });
         }
@@ -63,7 +64,7 @@ final class Delays {
 
     private long underWayUntilUs(Story story, Attempt attempt) {
         long leftUs = story.leftUs(attempt);
-        Link link = new Link(Names.loopOf(story.request.getId()), attempt.getGateway());
+        Link link = new Link(Names.loopOf(story.request.getId()), attempt.getGateway(), attempt.getPort());
         var write = trips.getOrDefault(link, Collections.emptyNavigableMap()).ceilingEntry(leftUs - ROUNDING_US);
         boolean carriedIt = write != null && write.getKey() <= leftUs + attempt.getHeldUs() + ROUNDING_US;
         return write != null && carriedIt ? write.getValue() : faults.latestArrivalUs(attempt.getGateway(), leftUs);

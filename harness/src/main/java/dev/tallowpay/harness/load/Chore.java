@@ -52,7 +52,7 @@ final class Chore extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public Outgoing depart(Runnable abandon) {
+    public Outgoing depart(int port, Runnable abandon) {
         this.abandon = abandon;
         lane.timers.set(this, System.nanoTime() + TIMEOUT_NANOS);
         // A new key each time: none of the harness's own writes minds being made twice.

@@ -91,7 +91,13 @@ final class Lane {
         int maxConnections =
                 Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
         link = world.target().faultyLink()
-                ? new LinkMeter((gateway, from, to) -> delayed(Delay.Cause.LINK, gateway, from, to))
+                ? new LinkMeter((gateway, port, from, to) -> delayed(
+                        Delay.newBuilder()
+                                .setCause(Delay.Cause.LINK)
+                                .setGateway(gateway)
+                                .setPort(port),
+                        from,
+                        to))
                 : null;
         gateways = IntStream.range(0, world.gateways().size())
                 .mapToObj(gateway -> new Gateway(
@@ -127,7 +133,7 @@ final class Lane {
     private void tick() {
         long now = System.nanoTime();
         if (now - tickedAt >= STALL_NANOS) {
-            delayed(Delay.Cause.STALL, 0, tickedAt, now);
+            delayed(Delay.newBuilder().setCause(Delay.Cause.STALL), tickedAt, now);
         }
         tickedAt = now;
         inbox.work(now);
@@ -145,12 +151,9 @@ final class Lane {
         }
     }
 
-    private void delayed(Delay.Cause cause, int gateway, long from, long to) {
+    private void delayed(Delay.Builder delay, long from, long to) {
         if (to - from >= TICK_MICROS * 1_000) {
-            history.add(Delay.newBuilder()
-                    .setCause(cause)
-                    .setLoop(Names.loopOf(nextRequestId))
-                    .setGateway(gateway)
+            history.add(delay.setLoop(Names.loopOf(nextRequestId))
                     .setFromUs(world.micros(from))
                     .setToUs(world.micros(to))
                     .build());

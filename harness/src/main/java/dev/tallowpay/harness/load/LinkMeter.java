@@ -9,6 +9,7 @@ import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,9 @@ final class LinkMeter implements AutoCloseable {
     /** With more connections than this, each is looked at less often than once a tick. */
     private static final int LOOKS_PER_TICK = 64;
 
-    /** Told that what was written to a gateway at one moment had not arrived at another. */
+    /** Told that what was written to a gateway from a local port at one moment had not arrived at another. */
     interface Trips {
-        void add(int gateway, long sentAt, long underWayAt);
+        void add(int gateway, int port, long sentAt, long underWayAt);
     }
 
     /** A stream of bytes had reached this length at this time. */
@@ -121,7 +122,8 @@ final class LinkMeter implements AutoCloseable {
         /** Returns whether to look again. TCP goes on delivering what was written before a close. */
         boolean look() {
             long before = System.nanoTime();
-            SocketProbe.Bytes bytes = ends == null ? null : probe.serverEnd(ends.server(), ends.client());
+            Ends connection = Objects.requireNonNull(ends);
+            SocketProbe.Bytes bytes = probe.serverEnd(connection.server(), connection.client());
             if (bytes == null && !closed) {
                 // A lookup can also miss a connection that is just being established.
                 return true;
@@ -129,7 +131,7 @@ final class LinkMeter implements AutoCloseable {
             while (!sent.isEmpty() && (bytes == null || sent.element().bytes() <= bytes.received())) {
                 long sentAt = sent.remove().at();
                 if (lookedAt > sentAt) {
-                    trips.add(gateway, sentAt, lookedAt);
+                    trips.add(gateway, connection.client().getPort(), sentAt, lookedAt);
                 }
             }
             lookedAt = before;

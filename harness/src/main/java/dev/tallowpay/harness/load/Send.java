@@ -88,7 +88,7 @@ final class Send extends Timers.Timer implements Exchange {
     }
 
     @Override
-    public Outgoing depart(Runnable abandon) {
+    public Outgoing depart(int port, Runnable abandon) {
         this.abandon = abandon;
         leftAt = System.nanoTime();
         flush = lane.nextFlush();
@@ -98,6 +98,7 @@ final class Send extends Timers.Timer implements Exchange {
                 .setWaitUs((leftAt - plannedAt) / 1_000)
                 .setBudgetMs((int) budgetMillis)
                 .setGateway(gateway)
+                .setPort(lane.world.target().faultyLink() ? port : 0)
                 .setAltered(reason == Reason.ALTERED);
         // The device's timer covers its own link both ways; this one covers only what lies between.
         timeoutAt = leftAt

@@ -172,7 +172,12 @@ final class Planted {
     }
 
     void delay(Delay.Cause cause, double fromS, double toS) {
+        delay(cause, 0, fromS, toS);
+    }
+
+    void delay(Delay.Cause cause, int port, double fromS, double toS) {
         delays.add(Delay.newBuilder()
+                .setPort(port)
                 .setCause(cause)
                 .setFromUs(RunRecord.micros(fromS))
                 .setToUs(RunRecord.micros(toS))

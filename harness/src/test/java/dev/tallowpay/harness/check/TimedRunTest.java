@@ -339,7 +339,8 @@ class TimedRunTest {
                 .contains("pricing-0 started a handler at 9.1000 s, 106.0 ms after the deadline");
 
         run.delay(Delay.Cause.LINK, 6.995, 9);
-        assertThat(Planted.broken(run.check())).as("another write's time").containsExactly("no_expired_work");
+        run.delay(Delay.Cause.LINK, 4711, 6.994, 9);
+        assertThat(Planted.broken(run.check())).as("other writes' time").containsExactly("no_expired_work");
         run.delay(Delay.Cause.LINK, 6.994, 7.094);
         assertThat(Planted.broken(run.check())).as("1 ms too little").containsExactly("no_expired_work");
         run.delay(Delay.Cause.LINK, 6.994, 7.095);

@@ -59,6 +59,10 @@ public final class Dialer {
         return (trustedCertificate == null ? builder : builder.trustManager(trustedCertificate.toFile())).build();
     }
 
+    static int localPort(Channel channel) {
+        return channel.localAddress() instanceof InetSocketAddress local ? local.getPort() : 0;
+    }
+
     public int mostOpen() {
         return mostOpen.get();
     }

@@ -8,9 +8,10 @@ public interface Exchange {
     /**
      * The request is leaving now.
      *
+     * @param port the local port of its connection; 0 if it has none
      * @param abandon to be run if the caller stops waiting; nothing more is heard after that
      */
-    Outgoing depart(Runnable abandon);
+    Outgoing depart(int port, Runnable abandon);
 
     void answered(Answer answer, Inbox.Reading reading);
 

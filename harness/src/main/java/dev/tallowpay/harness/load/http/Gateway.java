@@ -153,7 +153,7 @@ public final class Gateway {
 
     /** The request leaves and is never heard of again, like one that the network drops. */
     private static void vanish(Exchange exchange) {
-        exchange.depart(() -> {});
+        exchange.depart(0, () -> {});
     }
 
     private void dial() {

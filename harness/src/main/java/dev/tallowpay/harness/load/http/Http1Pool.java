@@ -89,7 +89,7 @@ final class Http1Pool {
 
         void send(Channel channel, Exchange next) {
             exchange = next;
-            Outgoing request = next.depart(() -> {
+            Outgoing request = next.depart(Dialer.localPort(channel), () -> {
                 exchange = null;
                 channel.close();
             });

@@ -54,6 +54,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     private ByteBuf in = Unpooled.EMPTY_BUFFER;
     private Inbox.Reading reading = new Inbox.Reading(0, 0);
     private @Nullable Channel channel;
+    private int port;
     private boolean leaving;
     private int nextStream = 1;
     private long maxStreams = STREAMS_BEFORE_SETTINGS;
@@ -98,7 +99,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         nextStream += 2;
         leaving = nextStream >= LAST_STREAM;
         streams.put(stream.id, stream);
-        Outgoing request = exchange.depart(stream);
+        Outgoing request = exchange.depart(port, stream);
         int before = out.writerIndex();
         frames.request(out, stream.id, request);
         sendWindow -= request.body.length();
@@ -151,6 +152,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         channel = context.channel();
+        port = Dialer.localPort(channel);
     }
 
     @Override

@@ -10,10 +10,16 @@ class RehearsalTest {
     /** A request that the API came to reject would leave the paths behind it cold, and nothing else would show that. */
     @Test
     void everyRequestReachesTheEdgeAndBothAnswersAndRefusalsAreRehearsed() {
-        Rehearsal.Tally tally = Rehearsal.run(Duration.ofSeconds(2));
+        Rehearsal.Tally tally = Rehearsal.run(5_000, Duration.ofMinutes(1));
 
+        assertThat(tally.sent()).isBetween(5_000, 6_000);
         assertThat(tally.answered()).isPositive();
         assertThat(tally.unanswered()).isPositive();
         assertThat(tally.answered() + tally.unanswered()).isEqualTo(tally.sent());
+    }
+
+    @Test
+    void aRehearsalThatRunsOutOfTimeEndsAfterOnePass() {
+        assertThat(Rehearsal.run(Integer.MAX_VALUE, Duration.ZERO).sent()).isBetween(1, 1_000);
     }
 }

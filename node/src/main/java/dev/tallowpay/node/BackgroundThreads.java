@@ -17,9 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * Confines the threads whose work can wait, the optimising compiler and RocksDB's compactions, to the last quarter of
+ * Confines the threads whose work can wait, the optimising compiler, RocksDB's compactions and a follower's catch-up, to the last quarter of
  * the CPUs that this process may use. Every node of a machine chooses the same ones, so together they take no more.
  *
  * <p>Each such thread can keep a core busy for seconds, and a tier's nodes all need them at the same moment. A low
@@ -27,23 +28,36 @@ import java.util.List;
  */
 final class BackgroundThreads {
     /** How the kernel's names for them begin. */
-    private static final List<String> NAMES = List.of("C2 Compiler", "rocksdb:");
+    private static final List<String> ALWAYS = List.of("C2 Compiler", "rocksdb:");
+
+    /** The second is started by the first, and so inherits its CPUs. */
+    private static final List<String> APPLYING = List.of("apply", "flush");
 
     /** Room for 8,192 CPUs, the most that Linux can be built for. */
     private static final int MASK_WORDS = 128;
 
     private BackgroundThreads() {}
 
-    /** Call once the threads exist. It needs no privilege, and a node that is denied it runs on as it is. */
+    /** Call once the threads exist. */
     static void confine() {
+        assign(ALWAYS, BackgroundThreads::lastQuarter);
+    }
+
+    /** An {@link dev.tallowpay.store.ApplyPriority}. */
+    static void setApplying(boolean background) {
+        assign(APPLYING, background ? BackgroundThreads::lastQuarter : UnaryOperator.identity());
+    }
+
+    /** It needs no privilege, and a node that is denied it runs on as it is. */
+    private static void assign(List<String> names, UnaryOperator<BitSet> choice) {
         try {
-            List<Integer> threads = find();
+            List<Integer> threads = find(names);
             if (!threads.isEmpty()) {
-                confine(threads);
+                setCpus(threads, choice);
             }
         } catch (IOException e) {
             System.getLogger(BackgroundThreads.class.getName())
-                    .log(Level.WARNING, "background threads will compete with requests for every CPU", e);
+                    .log(Level.WARNING, "cannot choose CPUs for " + names, e);
         }
     }
 
@@ -54,11 +68,11 @@ final class BackgroundThreads {
         return last;
     }
 
-    private static List<Integer> find() throws IOException {
+    private static List<Integer> find(List<String> names) throws IOException {
         List<Integer> found = new ArrayList<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (NAMES.stream().anyMatch(nameOf(thread)::startsWith)) {
+                if (names.stream().anyMatch(nameOf(thread)::startsWith)) {
                     found.add(Integer.parseInt(thread.getFileName().toString()));
                 }
             }
@@ -74,11 +88,11 @@ final class BackgroundThreads {
         }
     }
 
-    private static void confine(List<Integer> threads) throws IOException {
+    private static void setCpus(List<Integer> threads, UnaryOperator<BitSet> choice) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment allowed = arena.allocate(JAVA_LONG, MASK_WORDS);
-            call("sched_getaffinity", 0, allowed);
-            BitSet chosen = lastQuarter(BitSet.valueOf(allowed.toArray(JAVA_LONG)));
+            call("sched_getaffinity", (int) ProcessHandle.current().pid(), allowed);
+            BitSet chosen = choice.apply(BitSet.valueOf(allowed.toArray(JAVA_LONG)));
             MemorySegment mask = arena.allocateFrom(JAVA_LONG, chosen.toLongArray());
             for (int thread : threads) {
                 call("sched_setaffinity", thread, mask);

@@ -63,7 +63,10 @@ final class RunningNode {
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
         if (config.tier() == Tier.GATEWAY) {
             rpc.dialAhead(Tier.PRICING);
-            LOG.log(Level.INFO, "rehearsed " + Rehearsal.run(Rehearsal.LENGTH).sent() + " requests");
+            LOG.log(
+                    Level.INFO,
+                    "rehearsed "
+                            + Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT).sent() + " requests");
         }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
@@ -94,7 +97,8 @@ final class RunningNode {
                 yield node -> PricingRole.start(node, secret);
             }
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());
-            case STORE -> node -> StoreRole.start(node, assembly.store(config.dataDir()));
+            case STORE ->
+                node -> StoreRole.start(node, assembly.store(config.dataDir()).with(BackgroundThreads::setApplying));
         };
     }
 

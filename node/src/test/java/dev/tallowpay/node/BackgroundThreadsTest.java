@@ -37,6 +37,24 @@ class BackgroundThreadsTest {
         }
     }
 
+    @Test
+    void anApplyThreadGetsEveryCpuBackAndSoDoesTheFlusherThatItStarted() throws Exception {
+        BitSet allowed = ownCpus();
+        try (ExecutorService apply = threadNamed("apply");
+                ExecutorService flush = threadNamed("flush")) {
+            apply.submit(() -> BackgroundThreads.setApplying(true)).get();
+            assertThat(apply.submit(() ->
+                                    flush.submit(BackgroundThreadsTest::ownCpus).get())
+                            .get())
+                    .isEqualTo(BackgroundThreads.lastQuarter(allowed));
+
+            apply.submit(() -> BackgroundThreads.setApplying(false)).get();
+
+            assertThat(apply.submit(BackgroundThreadsTest::ownCpus).get()).isEqualTo(allowed);
+            assertThat(flush.submit(BackgroundThreadsTest::ownCpus).get()).isEqualTo(allowed);
+        }
+    }
+
     private static ExecutorService threadNamed(String name) {
         return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
     }

@@ -10,9 +10,13 @@ import java.nio.file.Path;
  * @param dataDir holds everything that this replica persists: {@code log/}, {@code state/} and, while
  *     one is in transit, {@code snapshots/}
  */
-public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses) {
-    /** The only settings that a production node uses. */
+public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses, ApplyPriority priority) {
+    /** The only disk and witnesses that a production node uses. */
     public static StoreSettings in(Path dataDir) {
-        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL);
+        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED);
+    }
+
+    public StoreSettings with(ApplyPriority priority) {
+        return new StoreSettings(dataDir, disk, witnesses, priority);
     }
 }

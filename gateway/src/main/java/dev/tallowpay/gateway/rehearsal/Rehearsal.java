@@ -19,8 +19,11 @@ import java.util.stream.Stream;
  * even refuse at the rate that it is sent, and while its port is closed callers go elsewhere at no cost.
  */
 public final class Rehearsal {
-    /** A whole tier that restarts is away for this much longer. */
-    public static final Duration LENGTH = Duration.ofSeconds(1);
+    /** About a second's work. Counted, not timed, because a busy machine is where cold code hurts most. */
+    public static final int REQUESTS = 10_000;
+
+    /** A whole tier that restarts is away for up to this much longer. */
+    public static final Duration LIMIT = Duration.ofSeconds(3);
 
     private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
     private static final int SECRET_BYTES = 32;
@@ -31,9 +34,9 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** Blocks for about {@code length}, and plays each script at least once. Leaves no thread or socket behind. */
-    public static Tally run(Duration length) {
-        long endsAt = System.nanoTime() + length.toNanos();
+    /** Blocks until that many are sent or the time is up, and plays each script at least once. Leaves no thread or socket behind. */
+    public static Tally run(int requests, Duration limit) {
+        long endsAt = System.nanoTime() + limit.toNanos();
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         try (Stage stage = new Stage(secret)) {
@@ -43,7 +46,7 @@ public final class Rehearsal {
                 do {
                     play(scripts, stage.address());
                     sent += scripts.stream().mapToInt(Script::requests).sum();
-                } while (System.nanoTime() - endsAt < 0);
+                } while (sent < requests && System.nanoTime() - endsAt < 0);
             } catch (IOException e) {
                 LOG.log(Level.WARNING, "the rehearsal was cut short, so the first callers may wait", e);
             }

@@ -6,6 +6,7 @@ import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -43,6 +44,7 @@ final class Applier {
     record Progress(Position applied, long timeMillis, long durableIndex, boolean hasRoom) {}
 
     private final StateMachine state;
+    private final ApplyPriority priority;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -59,7 +61,8 @@ final class Applier {
     private boolean closed;
     private boolean failed;
 
-    Applier(StateMachine state) {
+    Applier(StateMachine state, ApplyPriority priority) {
+        this.priority = priority;
         this.state = state;
         progress = progressOf(state, true);
     }
@@ -115,6 +118,10 @@ final class Applier {
         for (int i = 0; i < waiting; i++) {
             replies.add(Fence.inTime(batch, i) ? new Reply.Answer(answers.next()) : FENCED);
         }
+    }
+
+    void workInBackground(boolean background) {
+        execute(() -> priority.set(background));
     }
 
     void upkeep() {

@@ -48,6 +48,7 @@ public final class Replica implements Role {
     private final Peers peers;
     private final FileLog log;
     private final Applier applier;
+    private final CatchUp catchUp;
     private final Raft raft;
     private final Backlog backlog = new Backlog();
     private final Reads reads;
@@ -70,7 +71,9 @@ public final class Replica implements Role {
         loop = node.loop();
         peers = new Peers(node);
         log = FileLog.open(settings.dataDir().resolve("log"), segmentBytes, settings.disk(), this::post);
-        applier = new Applier(state);
+        applier = new Applier(state, settings.priority());
+        catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos());
+        applier.workInBackground(true);
         raft = new Raft(
                 new RaftConfig(peers.self(), peers.preferredLeader(), settings.witnesses()),
                 log,
@@ -154,8 +157,13 @@ public final class Replica implements Role {
         intake.startRound();
         raft.flush();
         // Nobody waits for a follower's state, so it applies once a tick, which saves wake-ups.
-        if (ticked || raft.state() == Raft.State.LEADER || delivery.behind()) {
+        boolean leads = raft.state() == Raft.State.LEADER;
+        if (ticked || leads || delivery.behind()) {
             ticked = false;
+            if (catchUp.ends(
+                    leads, raft.groupCommitIndex(), applier.progress().applied().index(), loop.nanos())) {
+                applier.workInBackground(false);
+            }
             delivery.deliver(raft.commitIndex(), intake.logTimeMillis());
         }
         announce();

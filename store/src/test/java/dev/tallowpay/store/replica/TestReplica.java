@@ -23,6 +23,7 @@ import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.WorkObserver;
+import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.state.RocksStateMachine;
@@ -85,7 +86,7 @@ final class TestReplica implements Node {
             Folders.create(dataDir);
             return Replica.start(
                     this,
-                    new StoreSettings(dataDir, disk, Witnesses.ALL),
+                    new StoreSettings(dataDir, disk, Witnesses.ALL, ApplyPriority.FIXED),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);
         } catch (IOException e) {

@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 public final class Swamping {
     private static final double EXCESS = 1.3;
-    private static final double TARGET_SHARE = 0.45;
+    private static final double TARGET_SHARE = 0.5;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
 

@@ -2,6 +2,6 @@
 # to repay the optimising compiler, which would take a third of the CPU of starting.
 opening_credit: 100_000_000
 gateway: {nodes: 160, heap_mib: 96, turn_pause: 4ms, jvm_flags: &quick ["-XX:TieredStopAtLevel=1"]}
-pricing: {nodes: 480, heap_mib: 96, turn_pause: 4ms, jvm_flags: *quick}
-ledger: {nodes: 240, heap_mib: 64, turn_pause: 4ms, jvm_flags: *quick}
-store: {nodes: 120, heap_mib: 192, turn_pause: 4ms, jvm_flags: *quick}
+pricing: {nodes: 480, heap_mib: 96, turn_pause: 2ms, jvm_flags: *quick}
+ledger: {nodes: 240, heap_mib: 64, turn_pause: 2ms, jvm_flags: *quick}
+store: {nodes: 120, heap_mib: 192, turn_pause: 2ms, jvm_flags: *quick}

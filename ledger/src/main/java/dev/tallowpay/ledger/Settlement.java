@@ -58,11 +58,13 @@ final class Settlement {
                 .register(node.metrics());
 
         int shards = node.roster().shards();
+        int lanes = node.roster().lanes();
         int ledgers = node.roster().tier(Tier.LEDGER).size();
         Background store = new Background(node, Flow.SETTLEMENT);
         // With one shard every credit is made at once, and there is no outbox.
         for (int shard = 0; shards > 1 && shard < shards; shard++) {
-            int rank = Math.floorMod(node.self().index() - shard * ledgers / shards, ledgers);
+            // The line starts where the shard's lane does: that ledger is warm, and its parcels share their writes.
+            int rank = Math.floorMod(node.self().index() - shard % lanes * ledgers / lanes, ledgers);
             int usualTicks = rank < WATCHERS ? BACKUP_TICKS : SWEEP_TICKS * (ledgers - WATCHERS);
             duties.add(new Duty(new Relay(node.loop(), store, shard, rank, delivered), rank, usualTicks));
         }

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
  * batches, and a node has no more links to the next tier in a large cluster than in a middling one.
  */
 final class Lane {
-    private static final int MAX_LANES = 10;
     private static final int NEIGHBOURS = 3;
     private static final int FAR_DETOURS = 5;
 
@@ -53,7 +52,7 @@ final class Lane {
         if (self.tier() != Tier.GATEWAY) {
             return new Lane(ring, Part.WHOLE, own, Shifts.none());
         }
-        int lanes = lanes(roster.shards());
+        int lanes = roster.lanes();
         boolean oneMachine = self.address().getAddress().isLoopbackAddress();
         return new Lane(
                 ring, new Part(shard % lanes, lanes), own, new Shifts(Math.ceilDiv(ring.size(), lanes), oneMachine));
@@ -89,14 +88,6 @@ final class Lane {
         return IntStream.range(preferred(0, 0), preferred(Math.nextDown(1f), roundEnd) + NEIGHBOURS)
                 .mapToObj(place -> ring.get(place % ring.size()))
                 .toList();
-    }
-
-    /** The most lanes that share the shards equally. */
-    static int lanes(int shards) {
-        return IntStream.rangeClosed(1, MAX_LANES)
-                .filter(lanes -> shards % lanes == 0)
-                .max()
-                .orElse(1);
     }
 
     /** Neighbours are in other zones. The far detours get round the loss of a whole run of nodes. */

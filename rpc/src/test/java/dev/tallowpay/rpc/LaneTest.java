@@ -30,7 +30,7 @@ class LaneTest {
             @ForAll @IntRange(min = 1, max = 40) int shards,
             @ForAll @IntRange(max = 5000) int callsPerGateway) {
         Roster roster = roster(gateways, pricing, shards);
-        Assume.that(pricing <= Shifts.MAX_TEAM * Lane.lanes(shards));
+        Assume.that(pricing <= Shifts.MAX_TEAM * roster.lanes());
         double[] load = new double[pricing];
         int draws = 8 * ROUND_MILLIS;
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {

@@ -20,10 +20,15 @@ import java.util.List;
 final class UnansweredIntentions implements IntentionSet {
     private static final int REMEMBERED = 1 << 20;
     private static final Duration GATHER = Duration.ofMillis(20);
+
+    /** News gathers that long for each so many gateways, or passing it round would take more CPU than the requests. */
+    private static final int GATEWAYS_PER_GATHER = 40;
+
     private static final int MAX_DIGEST_BYTES = 1 << 16;
 
     private final Loop loop;
     private final Neighbours neighbours;
+    private final Duration gather;
     private final RecentHashes hashes;
     private final Digest alongRow;
     private final Digest downColumn;
@@ -31,6 +36,8 @@ final class UnansweredIntentions implements IntentionSet {
     UnansweredIntentions(Loop loop, Clock clock, Neighbours neighbours) {
         this.loop = loop;
         this.neighbours = neighbours;
+        int gateways = (neighbours.row().size() + 1) * (neighbours.column().size() + 1);
+        gather = GATHER.multipliedBy(Math.max(1, gateways / GATEWAYS_PER_GATHER));
         hashes = new RecentHashes(REMEMBERED, clock);
         alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn());
         downColumn = new Digest(Topic.INTENTIONS, neighbours.column());
@@ -87,7 +94,7 @@ final class UnansweredIntentions implements IntentionSet {
                 send();
             }
             if (gathered.position() == 0) {
-                loop.after(GATHER, this::send);
+                loop.after(gather, this::send);
             }
             gathered.putLong(intention);
         }

@@ -12,7 +12,7 @@ At 85% of capacity a store that restarted whole took 6 to 11 s to recover, again
 | Applying the log again, in cold code and with no heads cached | about 6 |
 | Starting the JVMs | about 2.5 |
 
-About five cores are left beside the gateways and the load generator, so every five CPU-seconds saved are one second of recovery.
+[cpu-priority.md](cpu-priority.md) is about when and where that work runs; this page is about doing less of it. About five cores are left beside the gateways and the load generator, so every five CPU-seconds saved are one second of recovery.
 
 The start-up cache made it worse. Its training sent 400 requests, too few for C2 to compile anything of ours, so it held next to no profiles. And a JVM that has training data trusts it: what was not hot there waits 100 times as long as usual for C1
 and 250 times as long for its profile (`Tier0ProfileDelayFactor`, `Tier2ProfileDelayFactor`).
@@ -43,6 +43,21 @@ Second, when a method reports (`Tier2InvokeNotifyFreqLog`). At 39,000/s on a slo
 | 2^19 | 4 | 0 0 21 34 29 25 36 40 39 | 57 |
 
 In 18 more starts, 2^16, 2^17 and 2^18 could not be told apart. 2^16 was chosen because a pricing node at 10,000 calls a second must get there within a drill's 15 s of warm-up.
+
+I tried 2^12 for gateways alone, so that their rehearsal would reach C2. Refusal p99 in their rolling restart went from 161 to 75 ms on one machine and from 52 to 106 ms on another, so all tiers keep one value.
+
+Going lower everywhere, to use the idle start of a warm-up, did not help: with 2^12 and 2^14 C2 was as busy or busier when the warm-up ended (four drills each).
+
+Third, cheaper compilations, one drill for each figure, with the whole cluster on the same flags:
+
+| Flags | A restarted store tier's C2, CPU-s, on three machines |
+|---|---|
+| **As above** | 12.0; 14.2; 8.9, 11.0 |
+| Branches never taken are pruned again, now that the training takes most | 9.4; 12.9; 8.0, 9.2 |
+| No escape analysis, and three more phases off | 10.3; not run; not run |
+| Four levels of inlining | not run; 14.0; not run |
+
+Pruning saves about 15%. It would bring back recompilation at the first fault of any kind that the training lacks, and at every first fault for a node without the cache, so it stays off.
 
 Both delay factors are set to 1, so that code which the training leaves out, such as TLS, is compiled as in any JVM.
 
@@ -77,10 +92,11 @@ With a trained cache I hoped to delete [the rehearsal](cold-gateway.md). All gat
 | 0.3 s | 0.8, 0.6 | 155, none refused |
 | **1 s**, 10,000 requests | 1.3 | none refused, here and in four matrix cases and drills |
 
+On a full machine that second gave as few as 4,400 requests, so the rehearsal is now 10,000 requests, cut off at 3 s.
+
 The other tiers get none. A cold gateway must refuse quickly, while a cold inner node may be slow, since the gateway refuses for it. And a store that rehearsed would spend the CPU that its recovery is short of.
 
 ## Not built
 
-- **Followers that apply later.** Two thirds of the cold work is theirs, and no caller waits for it. But the debt must be paid on a machine with a tenth to spare, a failover meanwhile would be slow, and on separate machines it gains nothing.
 - **Filling the head cache from the newest file.** Reading heads one by one is a third of a cold apply thread's time, 2.6 CPU-s in all. That is half a second of recovery, for a new way to serve a stale balance.
 - **Huge pages.** 65% of a cold store's collection pauses is the kernel clearing fresh pages, which is slow on these virtual machines. `-XX:+UseTransparentHugePages` made no difference that four starts could show.

@@ -49,3 +49,22 @@ runs at which it merges. Three pairs of 30 s at 44,000/s, in turn on one machine
 | **Out of step** | 96, 93, 47 | 135, 133, 129 |
 
 That is a small gain for a seventh more flushes. It made no visible difference to recovery.
+
+## A follower catches up in the background
+
+With all of the above, the loss of both leaders for 10 s still took 25 s to recover from, counted from their return. Nothing was wrong but that two cold followers were applying ten seconds of log as fast as they could. After a restart of the
+whole store, four followers do the same beside the two leaders for which everyone waits. A write needs only a follower's log, not its state.
+
+I had dismissed this in the form "followers apply later", which needs a pace to be chosen and would be a loss on a machine with CPU to spare. Affinity needs no pace, and unlike niceness it can be undone without privilege. So the apply thread starts on the
+background quarter, and leaves it when the replica has caught up, is elected, or has run for a minute. That bound is for a host of nothing but busy stores, where a quarter might never be enough.
+
+Recovery in seconds, in turn on the same machines:
+
+| Fault | On every CPU | In the background |
+|---|---|---|
+| Both leaders killed for 10 s, 44,000/s | 15.3, 12.0 | 0.1, 0.1 |
+| The same, 54,000/s on a faster machine | 3.4 | 0.1 |
+| The whole store killed, 48,500/s | 7.6, 6.0 | 2.0, 3.6, 4.3 |
+| The same, 54,000/s, already refusing before the fault | 5.7 | 5.1 |
+
+The first and third rows were run with C2's usual pruning of branches, except for the 3.6. The price is that followers stay behind for 15 s or more on a full machine, and one that is elected meanwhile must first apply the rest.

@@ -40,7 +40,7 @@ store. These are idle nodes with no data.
   9 on a ledger, 12 on a gateway and 26 on a store: 46 to 160 wake-ups a second, in code too rarely run to be compiled.
   Scaled to 1,000 nodes that is about ten cores, and it is the next thing to cut.
 
-**One cache for all tiers.** A cache for each tier would need four training runs and share less. Instead one JVM runs a
+**One cache for all tiers** (since [replaced](compiling.md), with some of the flags). A cache for each tier would need four training runs and share less. Instead one JVM runs a
 whole `tiny` cluster (`AllInOne`) while another process sends it each kind of request, over both HTTP versions. That takes
 about 6 s, and makes 43 MiB. A cache fits only the jars and the JDK that made it, and can hold machine code, so the release
 archive has none: the launcher makes it at first use, and goes on without it if that fails. The first training run failed,

@@ -32,7 +32,7 @@ final class Owner {
     private final long[] totals = new long[StoreLimits.TOTALS_AND_FEEDS];
     private final List<Feed> feeds = new ArrayList<>(1);
     private int totalsPresent;
-    private KeyFilter keyFilter;
+    private ByteString keyFilter;
 
     /** Null until first used. */
     private @Nullable Rows rows;
@@ -45,7 +45,7 @@ final class Owner {
         this.key = key;
         this.stored = stored;
         this.totalsPresent = stored.getTotalsPresent();
-        this.keyFilter = new KeyFilter(stored.getKeyFilter(), stored.getKeyGenerationsList());
+        this.keyFilter = stored.getKeyFilter();
         for (int i = 0; i < stored.getTotalsCount(); i++) {
             totals[i] = stored.getTotals(i);
         }
@@ -118,11 +118,11 @@ final class Owner {
     }
 
     boolean mayHaveKey(byte[] onceKey) {
-        return keyFilter.mayContain(onceKey);
+        return KeyFilter.mayContain(keyFilter, onceKey);
     }
 
     void noteKey(byte[] onceKey) {
-        keyFilter = keyFilter.with(onceKey);
+        keyFilter = KeyFilter.with(keyFilter, onceKey);
         changed = true;
     }
 
@@ -132,10 +132,8 @@ final class Owner {
 
     /** Seals what the head should not carry, and returns the head. */
     HeadRecord toRecord() {
-        HeadRecord.Builder record = HeadRecord.newBuilder()
-                .setTotalsPresent(totalsPresent)
-                .setKeyFilter(keyFilter.all())
-                .addAllKeyGenerations(keyFilter.generations());
+        HeadRecord.Builder record =
+                HeadRecord.newBuilder().setTotalsPresent(totalsPresent).setKeyFilter(keyFilter);
         for (int i = 0; totalsPresent >>> i != 0; i++) {
             record.addTotals(totals[i]);
         }

@@ -1,7 +1,8 @@
 # What the HTTP edge costs
 
 Inner hops pass batches of protobuf; the gateway has to decode HTTP, check a token and read JSON for every request. The aim was
-10 CPU-us a checkout under load, and refusals much cheaper than that. The first was met, narrowly. The second was not.
+10 CPU-us a checkout under load, and refusals much cheaper than that. The first was met, narrowly. The second was not,
+and [own-http2.md](own-http2.md) later reversed the choice of framing that is made here.
 
 `bench/gateway/run` puts a real gateway in front of an edge that answers at once, and reads the CPU time of the gateway's one
 thread: kernel included, garbage collection and the call to pricing not. Six clients send batches of 100, each request with a

@@ -42,6 +42,8 @@ A relay that acknowledges bytes and holds them defeats that, and leaves the hold
 
 ## When the backlog is too deep to refuse
 
+This section is the first attempt; [woken-gateway.md](woken-gateway.md) has the present design.
+
 With every gateway frozen 4 s at 16,000 requests/s each, a gateway woke to 63,000 requests. It dated them correctly and refused
 them all, which took 2 s: recovery 2.3 s, and 1.7 s at p99 for a refusal, because callers who were still listening were last in
 the socket. Skipping the token and the body could save only half (see [http-edge.md](http-edge.md)), and HPACK's shared table

@@ -1,5 +1,7 @@
 # A gateway that cannot refuse in time stops reading
 
+This design was replaced by the one in [woken-gateway.md](woken-gateway.md). Its last commit is "Put the drills' warm-ups back to 15 s, and 60 s at the peak".
+
 ## The problem
 
 A gateway read all its input and refused what had waited over 150 ms. That works while refusing is much faster than arrival, and three cases showed that it is

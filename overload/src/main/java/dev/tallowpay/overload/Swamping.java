@@ -12,7 +12,10 @@ import java.time.Duration;
  * keep their order. Not thread-safe.
  */
 public final class Swamping {
-    private static final double EXCESS = 1.3;
+    /** A cold cluster may carry only two thirds of a load that it will soon manage, and needs its deep queues then. */
+    private static final double EXCESS_TO_BEGIN = 2;
+
+    private static final double EXCESS_TO_GO_ON = 1.3;
     private static final double TARGET_SHARE = 0.5;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
@@ -35,12 +38,14 @@ public final class Swamping {
     private double sustainedPerNano;
     private double askedPerNano;
     private double bestPerNano;
-    private long notBefore;
+    private long restingUntil;
+    private final long knownFrom;
     private boolean swamped;
 
     public Swamping(Clock clock) {
         this.windowStart = clock.nanos();
-        this.notBefore = windowStart + PAUSE_NANOS;
+        this.restingUntil = windowStart;
+        this.knownFrom = windowStart + PAUSE_NANOS;
     }
 
     /** Counts calls that one limit has seen since it last asked, and returns what to multiply its target by. */
@@ -50,7 +55,11 @@ public final class Swamping {
         if (now - windowStart >= WINDOW_NANOS) {
             endWindow(now);
         }
-        return swamped ? TARGET_SHARE : 1;
+        return lowering(now) ? TARGET_SHARE : 1;
+    }
+
+    private boolean lowering(long now) {
+        return swamped && now - restingUntil >= 0;
     }
 
     private void endWindow(long now) {
@@ -60,10 +69,11 @@ public final class Swamping {
         askedPerNano += weight * ((answeredInWindow + refusedInWindow) / elapsed - askedPerNano);
         sustainedPerNano += Math.min(1, elapsed / SUSTAINING_NANOS) * (carriedPerNano - sustainedPerNano);
         bestPerNano = Math.max(sustainedPerNano, bestPerNano * Math.exp(-elapsed / MEMORY_NANOS));
-        if (swamped && carriedPerNano < COLLAPSE * bestPerNano) {
-            notBefore = now + PAUSE_NANOS;
+        if (lowering(now) && carriedPerNano < COLLAPSE * bestPerNano) {
+            restingUntil = now + PAUSE_NANOS;
         }
-        swamped = askedPerNano > EXCESS * Math.max(bestPerNano, carriedPerNano) && now - notBefore >= 0;
+        boolean begins = askedPerNano > EXCESS_TO_BEGIN * bestPerNano && now - knownFrom >= 0;
+        swamped = (swamped || begins) && askedPerNano > EXCESS_TO_GO_ON * Math.max(bestPerNano, carriedPerNano);
         windowStart = now;
         answeredInWindow = 0;
         refusedInWindow = 0;

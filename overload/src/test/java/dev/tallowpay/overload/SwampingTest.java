@@ -43,6 +43,16 @@ class SwampingTest {
         }
     }
 
+    @Test
+    void aColdClusterThatCarriesTwoThirdsOfARisingLoadIsNotSwamped() {
+        for (int tenth = 1; tenth <= 400; tenth++) {
+            int asked = Math.min(1500, 10 * tenth);
+            int answered = asked * 2 / 3;
+            assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, asked - answered))
+                    .isEqualTo(1);
+        }
+    }
+
     /** The path carries 500 calls a window, and reports three quarters of the target as queueing at any load. */
     @Test
     void aDelayThatOurLoadDoesNotCauseIsNotChasedForLong() {

@@ -67,6 +67,12 @@ final class Lane {
         return detours;
     }
 
+    /** Where one of the {@link #detours} leads. The last nodes of a team look backwards, since the next may be cold. */
+    int detour(int place, int step) {
+        boolean backwards = worksInShifts() && place - (NEIGHBOURS - 1) >= preferred(0, 0);
+        return Math.floorMod(backwards ? place - step : place + step, ring.size());
+    }
+
     boolean worksInShifts() {
         return shifts.rotate();
     }

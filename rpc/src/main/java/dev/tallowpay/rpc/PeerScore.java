@@ -35,6 +35,10 @@ final class PeerScore {
         updatedAt = now;
     }
 
+    void forgive() {
+        costNanos = 0;
+    }
+
     /** Whether the peer is so good that no other needs a look. */
     boolean cheap() {
         return costNanos <= TOLERANCE_NANOS;

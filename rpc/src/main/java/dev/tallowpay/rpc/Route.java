@@ -1,6 +1,8 @@
 package dev.tallowpay.rpc;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class Route implements Service {
     private final @Nullable Candidate[] candidates;
     private final Candidate[] usable = new Candidate[CHOICES];
     private final UsualLatency usual;
+    private final SharedOutage outage;
     private boolean hasSent;
     private int held;
 
@@ -51,6 +54,7 @@ final class Route implements Service {
             case GATEWAY -> throw new IllegalArgumentException("gateways take no calls");
         };
         this.candidates = new Candidate[lane.ring().size()];
+        this.outage = new SharedOutage(loop.nanos());
         this.usual = new UsualLatency(loop.nanos());
         findUsable(lane.preferred(0, System.currentTimeMillis()));
     }
@@ -71,11 +75,22 @@ final class Route implements Service {
         hasSent = true;
         links.countCall(call.context().flow());
         observer.started(work, call.context(), now);
+        outage.sent(chosen.link.peer().index(), now);
         connection.call(call, now, reply -> {
-            long end = loop.nanos();
-            chosen.score.record(reply, reply instanceof Reply.Answer ? usual.excessOf(end - now, end) : 0, end);
+            score(chosen, reply, now);
             done.accept(reply);
         });
+    }
+
+    private void score(Candidate peer, Reply reply, long sentAt) {
+        long now = loop.nanos();
+        boolean answered = reply instanceof Reply.Answer;
+        if (answered && outage.endsAt(now)) {
+            Arrays.stream(candidates).filter(Objects::nonNull).forEach(candidate -> candidate.score.forgive());
+        }
+        if (!outage.caught(sentAt)) {
+            peer.score.record(reply, answered ? usual.excessOf(now - sentAt, now) : 0, now);
+        }
     }
 
     private @Nullable Candidate choose(long now) {
@@ -121,7 +136,7 @@ final class Route implements Service {
         int count = 0;
         int promising = 0;
         for (int step : lane.detours()) {
-            Candidate candidate = candidate((place + step) % candidates.length);
+            Candidate candidate = candidate(lane.detour(place, step));
             if (isUsable(candidate.link)) {
                 usable[count++] = candidate;
             } else if (candidate.link.untried()) {

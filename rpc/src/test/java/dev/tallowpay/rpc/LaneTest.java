@@ -106,6 +106,9 @@ class LaneTest {
 
         assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> lane.preferred(0.5, millis)))
                 .containsOnly(12, 13, 14, 15);
+        assertThat(IntStream.rangeClosed(12, 15).map(place -> lane.detour(place, 2)))
+                .as("where their calls spill to")
+                .containsOnly(12, 13, 14, 15);
     }
 
     @Test

@@ -70,6 +70,9 @@ final class Tuning implements AutoCloseable {
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
+                // A search looks up one such block in every sorted run. With fewer of them, it misses the processor's
+                // cache less.
+                .setMetadataBlockSize(32 * KIB)
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinTopLevelIndexAndFilter(true);
     }

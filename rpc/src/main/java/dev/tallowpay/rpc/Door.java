@@ -38,6 +38,7 @@ final class Door implements Service {
                 "tallowpay_calls_held_total",
                 "Times that a call had to wait, because it came in a bunch or it was too late to refuse it.",
                 "flow");
+        held.initLabelValues(Flow.PAYMENT.label());
     }
 
     @Override

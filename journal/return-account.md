@@ -54,6 +54,17 @@ Slots used to be laid end to end at the rate of the moment. After a freeze the r
 count, and a later caller tops up what an earlier, lower rate left. The price is that a calendar keeps the highest of a noisy series of rates: fed by the old meter it reached 1.32x at
 one call a second. That is one more reason for a median that stands still in trouble.
 
+## Many small books
+
+With 160 gateways and 40 shards under light load, a book saw 0.2 calls a second and attempts reached 2.1x. Each book assumed a floor, so that a lone caller gets a slot, and the floors added up.
+Sparse shards now share one book. 32 gateways, 20 shards, a 4 s stall; the worse of two seeds:
+
+| Calls/s | A book for each shard | One book when sparse |
+|--:|--:|--:|
+| 200 | 1.67x, 100% finished | 1.19x, 97.6% |
+| 400 | 1.23x, 90% | 1.18x, 99.5% |
+| 2,000 | 1.18x, 96% | 1.17x, 100% |
+
 ## One hold
 
 Two `SurgeHold`s and `Arrears` were three forms of one idea: after a silence, no more can be late than have been missing. Each held first attempts at the old rate and let the retry budget
@@ -72,4 +83,5 @@ calls/s that is 1.12x, so a small fleet drains its backlog more slowly for 20 s 
 ## What is still open
 
 - A delay on the callers' link that lasts over 20 s ends unwatched: 1.31x behind the gateway for 200 ms of delay.
+- Under four calls a second at each gateway, the floor for lone callers passes the bound: 1.22x at three.
 - Beyond eight gateways a hold sees one row. With eight of nine gateways refusing connections during a brownout, the last one booked for all of them (1.27x).

@@ -47,10 +47,10 @@ public final class Reception {
             visit = countAgainstVacancies(attempt, visit);
         }
         if (visit == Visit.FIRST) {
-            path.accountOf(attempt).firstAttempt(hold.ownPart());
+            path.note(attempt, account -> account.firstAttempt(hold.ownPart()));
         } else if (visit == Visit.WALK_IN && attempt.number() > 1 && !unanswered.contains(attempt.intention())) {
             // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
-            path.accountOf(attempt).unbookedReturn();
+            path.note(attempt, ReturnAccount::unbookedReturn);
         }
         return visit;
     }
@@ -129,7 +129,7 @@ public final class Reception {
             unanswered.add(attempt.intention());
         }
         if (visit == Visit.FIRST) {
-            path.accountOf(attempt).leftUnanswered();
+            path.note(attempt, ReturnAccount::leftUnanswered);
         }
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());

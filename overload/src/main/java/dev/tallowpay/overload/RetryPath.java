@@ -2,6 +2,7 @@ package dev.tallowpay.overload;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** The retry budget and the appointment books of one kind of request, at the share that every service on its path allows. Not thread-safe. */
 public final class RetryPath {
@@ -11,35 +12,31 @@ public final class RetryPath {
     private static final long DESERTED_NANOS = Duration.ofMillis(500).toNanos();
 
     private final Clock clock;
-    private final RateMeter edgeRate;
+    private final PathGroup group;
     private final double ownShare;
     private final RetryBudget budget;
-
-    /** Callers who state their patience, as ours do, and the others each get the slots that their own kind has earned. */
-    private final ReturnAccount stating;
-
-    private final ReturnAccount others;
+    private final Returns returns;
     private final BurstGuard bursts;
     private volatile double share;
 
-    /** The meter counts first attempts, and is shared by the paths of one edge that carry the same kind of request. */
-    public RetryPath(Clock clock, RateMeter edgeRate, double ownShare) {
+    public RetryPath(Clock clock, PathGroup group, double ownShare) {
         this.clock = clock;
-        this.edgeRate = edgeRate;
+        this.group = group;
         this.ownShare = ownShare;
         this.budget = new RetryBudget(clock);
-        this.stating = new ReturnAccount(clock);
-        this.others = new ReturnAccount(clock);
+        this.returns = new Returns(clock);
         this.bursts = new BurstGuard(clock);
         this.share = ownShare;
     }
 
-    ReturnAccount accountOf(Arrival attempt) {
-        return attempt.patienceNanos() > 0 ? stating : others;
+    /** Enters something in this path's account for such callers, and in its group's. */
+    void note(Arrival attempt, Consumer<ReturnAccount> entry) {
+        entry.accept(returns.of(attempt));
+        entry.accept(group.returns.of(attempt));
     }
 
     void fund() {
-        edgeRate.record(clock.nanos());
+        group.firstAttempts.record(clock.nanos());
         budget.fund(share);
     }
 
@@ -49,7 +46,7 @@ public final class RetryPath {
 
     /** Whether first attempts have stopped, and with them the budget's income. */
     boolean deserted() {
-        return edgeRate.nanosSinceLast(clock.nanos()) > DESERTED_NANOS;
+        return group.firstAttempts.nanosSinceLast(clock.nanos()) > DESERTED_NANOS;
     }
 
     /** Notes how long an attempt waited to be read. See {@link BurstGuard}. */
@@ -66,12 +63,13 @@ public final class RetryPath {
     }
 
     OptionalLong book(Arrival attempt, long patienceNanos) {
-        boolean quietEdge = edgeRate.perSecond(clock.nanos()) < QUIET_EDGE_RATE;
-        return accountOf(attempt).book(attempt.intention(), share, quietEdge, patienceNanos);
+        boolean quietEdge = group.firstAttempts.perSecond(clock.nanos()) < QUIET_EDGE_RATE;
+        Returns booking = group.sparse(attempt) ? group.returns : returns;
+        return booking.of(attempt).book(attempt.intention(), share, quietEdge, patienceNanos);
     }
 
     public long backlogNanos() {
-        return Math.max(stating.backlogNanos(), others.backlogNanos());
+        return Math.max(returns.backlogNanos(), group.returns.backlogNanos());
     }
 
     public double share() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReturnAccount {
     /** First attempts a second that are assumed at least, so that a lone caller gets slots. */
-    private static final double QUIET_FLOOR = 2;
+    private static final double QUIET_FLOOR = 4;
 
     private static final double BUSY_FLOOR = 0.05;
 
@@ -49,6 +49,10 @@ final class ReturnAccount {
         }
         double room = RetryBudget.MAX_SHARE - unbooked.perSecond(now) / Math.max(BUSY_FLOOR, firsts.perSecond(now));
         return book.book(Math.min(share, room) * Math.max(BUSY_FLOOR, usual.perSecond(now)), patienceNanos);
+    }
+
+    double usualPerSecond() {
+        return usual.perSecond(clock.nanos());
     }
 
     void leftUnanswered() {

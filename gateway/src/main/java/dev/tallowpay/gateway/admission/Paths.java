@@ -1,7 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Clock;
-import dev.tallowpay.overload.RateMeter;
+import dev.tallowpay.overload.PathGroup;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.rpc.Flow;
 import java.util.Arrays;
@@ -12,23 +12,23 @@ final class Paths {
     private final Clock clock;
     private final double ownShare;
     private final EdgeMetrics metrics;
-    private final RateMeter[] firstAttempts;
+    private final PathGroup[] groups;
     private final @Nullable RetryPath[][] paths;
 
     Paths(Clock clock, int shards, double ownShare, EdgeMetrics metrics) {
         this.clock = clock;
         this.ownShare = ownShare;
         this.metrics = metrics;
-        this.firstAttempts = Arrays.stream(Flow.values())
-                .map(flow -> new RateMeter(clock.nanos()))
-                .toArray(RateMeter[]::new);
+        this.groups = Arrays.stream(Flow.values())
+                .map(flow -> new PathGroup(clock, shards))
+                .toArray(PathGroup[]::new);
         this.paths = new RetryPath[Flow.values().length][shards];
     }
 
     RetryPath of(Flow flow, int shard) {
         RetryPath path = paths[flow.ordinal()][shard];
         if (path == null) {
-            path = new RetryPath(clock, firstAttempts[flow.ordinal()], ownShare);
+            path = new RetryPath(clock, groups[flow.ordinal()], ownShare);
             paths[flow.ordinal()][shard] = path;
             metrics.watch(flow, shard, path);
         }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bound at the gateways and behind them, in a {@link Simulation}. {@code -Dstorms=1000} draws more storms. */
 class AmplificationTest {
@@ -57,6 +58,16 @@ class AmplificationTest {
                 new Load(2, 8000, patienceS, 0),
                 List.of(new Mishap(first, 2, CALM_S, CALM_S + 10), new Mishap(second, 2, CALM_S + 10, CALM_S + 20)),
                 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400, 2000, 4000})
+    void holdsWhenManyGatewaysAndShardsShareLittleTraffic(int perSecond) {
+        var load = new Load(32, perSecond, 30, 0, 20);
+
+        Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 32, CALM_S, CALM_S + 4)), 1);
+
+        assertThat(figures.finished()).isGreaterThan(0.9);
     }
 
     @Test

@@ -57,8 +57,12 @@ final class EdgeBench {
     private long order;
 
     EdgeBench(int count) {
+        this(count, 1);
+    }
+
+    EdgeBench(int count, int shards) {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        roster = new Roster(IntStream.range(0, count + Roster.REPLICAS)
+        roster = new Roster(IntStream.range(0, count + shards * Roster.REPLICAS)
                 .mapToObj(
                         i -> i < count ? new Peer(Tier.GATEWAY, i, address) : new Peer(Tier.STORE, i - count, address))
                 .toList());

@@ -31,7 +31,11 @@ final class Simulation {
      *
      * @param foreignShare of the calls, those of a client that marks nothing and retries after 1, 2, 4 and 8 s
      */
-    record Load(int gateways, int perSecond, int patienceS, double foreignShare) {}
+    record Load(int gateways, int perSecond, int patienceS, double foreignShare, int shards) {
+        Load(int gateways, int perSecond, int patienceS, double foreignShare) {
+            this(gateways, perSecond, patienceS, foreignShare, 1);
+        }
+    }
 
     /**
      * What came of it.
@@ -85,7 +89,7 @@ final class Simulation {
         this.load = load;
         this.mishaps = mishaps;
         random = new SplittableRandom(seed);
-        bench = new EdgeBench(load.gateways);
+        bench = new EdgeBench(load.gateways, load.shards);
         capacity = new Trickle(1.5 * load.perSecond, 0.05 * load.perSecond, 0);
         lastEndS = mishaps.stream().mapToDouble(Mishap::toS).max().orElseThrow();
         steps = STEPS_PER_S * ((int) lastEndS + load.patienceS + 3);
@@ -353,7 +357,7 @@ final class Simulation {
             long now = bench.nanos();
             var attempt = new Attempt(
                     Flow.PAYMENT,
-                    0,
+                    Math.floorMod(key, load.shards),
                     Empty.getDefaultInstance(),
                     Trace.NONE,
                     key,

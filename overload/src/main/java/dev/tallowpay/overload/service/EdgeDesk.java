@@ -3,7 +3,7 @@ package dev.tallowpay.overload.service;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.IntentionSet;
-import dev.tallowpay.overload.RateMeter;
+import dev.tallowpay.overload.PathGroup;
 import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
@@ -19,7 +19,7 @@ final class EdgeDesk implements Desk {
 
     EdgeDesk(double share, Clock clock) {
         reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)), new SurgeHold(clock));
-        path = new RetryPath(clock, new RateMeter(clock.nanos()), share);
+        path = new RetryPath(clock, new PathGroup(clock, 1), share);
     }
 
     @Override

@@ -28,7 +28,7 @@ The limit held the queue at its target of 40 ms, which is a p99 of 200. Runs of 
 |---|---|
 | A target of 20 ms always | Not chosen. A crowded machine or a CPU quota adds that much delay at any load, and the limit would chase it down to its floor. |
 | 20 ms once the limit has bound for a second | Not built. It would bind in every slow recovery, when the deep queue's throughput is needed most. |
-| **Half the target once demand is twice the best recent throughput** | A fault at 85% never gets there. If throughput falls to a quarter, the delay is not ours, and the rule rests for 15 s. |
+| **Half the target once demand is twice the best recent throughput** | A fault at 85% never gets there. If throughput falls to a quarter, the delay is not ours, and the rule rests for 20 s. |
 
 The first version was for each route. Reasoning it through showed that a swamped payment flow would then yield to quotes, so one `Swamping` serves a whole gateway. The second never
 fired in a long run: it took the best throughput from half a second, and such moments reach twice the measured capacity. It now uses an average over 4 s. The third began at 1.3 times, which a cold cluster

@@ -29,7 +29,7 @@ public final class Swamping {
     private static final double COLLAPSE = 0.25;
 
     /** After a collapse; and at the start, when an edge has not yet seen what it can carry. */
-    private static final long PAUSE_NANOS = Duration.ofSeconds(15).toNanos();
+    private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
     private long windowStart;
     private long answeredInWindow;

@@ -29,6 +29,24 @@ first 15 s after a restart, the very window in which goodput has to recover. 128
 A million map entries with string keys would not fit a heap of 128 MiB. The table keeps 88 bits of a salted digest and 40
 bits of price in one array of longs.
 
+## One scan for all nodes
+
+That experiment has one node. With 120, the store scans 120 million rows, and under C1 and a full machine a row cost about 3 us, not
+1.4: some 350 CPU-seconds, in the same minute in which every JVM is compiling. A model with 96 pricing nodes showed it:
+
+| Catalog | Pricing cores | Good of 60,000/s after the warm-up |
+|---|--:|--:|
+| 1,000,000 products, each node scanning 1,000 rows a miss | 5.0 for a minute | 21,000-34,000 |
+| 20,000 products | 2.6 | all |
+| 1,000,000 products, borrowed (and other changes) | 5.4 for 10 s, then 3.0 | all |
+
+Now a node that misses also asks one other pricing node, the same for all, for its table of that shard. That one scans the shard once, and
+hands out slots as they are, so nothing is parsed or hashed again. It takes a salt that the whole cluster shares, made from the link secret. Borrowed
+prices obey the rule for reads below, and confirm nothing. If the lender is away, misses fill the copy as before.
+
+Routing baskets by merchant would have cut each copy to a tenth without any lending. It was not built: it adds a second shuffle to every checkout,
+and makes a hot merchant a hot lane.
+
 ## Keeping it right
 
 Three rules each close a race. Taking any one of them out makes a test in `CatalogTest` fail.
@@ -47,7 +65,7 @@ usable. They share the next one: 500 simultaneous requests for one product make 
 
 480 nodes polling 40 shards every 700 ms is 27,000 calls a second. A node therefore polls only shards that it has read
 from, and one whose prices nobody has asked for only every 5 s or so. A request that finds the copy over a second old reads
-through, so a change is still seen within a second. Under full traffic the 27,000 remain; their cost has not been measured.
+through, so a change is still seen within a second. Only nodes at work poll, which on one machine is 40 ([shifts.md](shifts.md)).
 Holding polls open at the store would remove them, but a call that is meant to stay unanswered looks like a stall to
 overload control. Spreading prices through the ledgers' relay would make quotes depend on the ledger.
 

@@ -15,9 +15,9 @@ These were reasoned from those measurements; the alternatives were not built.
 - **Turns.** The loop reads everything, writes once for each peer, and then waits out `turn_pause`.
 - **Lanes.** Some hop must shuffle traffic by shard, and that hop cannot batch. It is the first, so the two after it batch,
   a store leader has six busy links in place of 60, and one shard's trouble stays in its lane. Lanes are capped at ten, so a
-  gateway prefers at most 20 pricing nodes in a cluster of any size (`LaneTest`).
+  gateway's links do not grow with the cluster (`LaneTest`). Within a lane, nodes work in [shifts](shifts.md).
 - **No periodic heartbeat on busy links.** Every reply carries a time stamp and proves life; a ping goes out only when a
-  reply is 40 ms overdue, or after 15 s of nothing.
+  reply is 40 ms overdue, after 15 s of nothing, or beside a one-way message four times a second. The timer visits only links that wait for something.
 - **The caller translates deadlines.** A stamp is made before it is read, so the largest `stamp - read time` is a safe lower
   bound on the clock offset, and needs no round trip. `PeerClockTest` checks it under drift and 4 s pauses.
 

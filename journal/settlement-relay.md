@@ -24,6 +24,9 @@ constants from the relay, and works when the outbox is empty.
 The second and third in line pull every 300 ms regardless. Waiting for the shard to notice the first one's silence would
 use up the whole second; this way a ledger that dies with a parcel costs its 300 ms lease and one backup period.
 
+A shard's line starts at the first ledger of its lane. It used to start at a ledger of its own, so with 40 shards 120 ledgers that had nothing
+else to do each compiled the relay and linked to all 120 stores.
+
 A period of 200 ms, and not less, keeps parcels large. With 40 shards there are 1,560 streams, and each delivery is a
 command in a log: 7,800 a second at most, whatever the rate of checkouts, until parcels fill and the relay pulls back to back.
 

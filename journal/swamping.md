@@ -11,7 +11,7 @@ See [own-http2.md](own-http2.md). At 167,000 a second (on 8 faster cores) the ol
 
 It stood still for seconds just as refusals set in, twice running, and recovered once its heap had stopped growing. The cost was the first touch of each page, which is dear
 on a virtual machine. It now takes that memory before the warm-up. Also, a third of its CPU had gone on copying callers who were waiting to retry, once a second; they are now
-promoted after one collection. With a cheaper decoder it went from 17 to 9 CPU-µs an attempt.
+promoted after one collection. With a cheaper decoder it went from 17 CPU-µs an attempt (on the faster cores) to 9.
 
 ## 3. The queue was too long
 
@@ -34,7 +34,7 @@ The first version was for each route. Reasoning it through showed that a swamped
 fired in a long run: it took the best throughput from half a second, and such moments reach twice the measured capacity. It now uses an average over 4 s. The third began at 1.3 times, which a cold cluster
 at 85% reaches, and so slowed warm-ups; 1.3 is now only where it ends.
 
-The limit can count demand only if it sees every refusal. An edge that remembered a full gate for a millisecond, to save parsing bodies, hid 97% of them, so the edge now asks
+The limit can count demand only if it sees every refusal. An edge that remembered a full gate for a millisecond, to save parsing bodies, hid nearly all of them, so the edge now asks
 the gate itself (`Gate.turnAway`).
 
 ## 4. The store aged

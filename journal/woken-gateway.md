@@ -23,7 +23,7 @@ All figures are single runs of `small` on an 8-core virtual machine (AMD EPYC), 
 The 51% are callers who had timed out before the thaw, and no design reaches them.
 
 **The last two rows are a real trade, and the fourth is better for the callers concerned.** They hear `refused` within 200 ms, where the fifth leaves
-three in five of them `unknown`. Both kinds come back by the same rule, so no checkout is lost by it, but a caller in doubt has a key to close. The fifth was
+half to three quarters of them `unknown`. Both kinds come back by the same rule, so no checkout is lost by it, but a caller in doubt has a key to close. The fifth was
 chosen because the promise binds: the contract puts a bound on refusals, and counts requests caught in flight among the timeouts, whose share every report
 gives. The commit before "Bound the time that a woken gateway spends on its backlog" is the fourth row.
 
@@ -36,6 +36,8 @@ Devices with a connection each would be ten times worse.
 - **Cancelled requests are skipped.** A caller that times out resets its stream, and the reset lies further on in the same socket. The gateway looks ahead
   for it, and then only keeps HPACK's table in step. We had believed that no frame could be skipped.
 - **Connections are taken up newest first**, 16 a turn. In arrival order the callers who still wait are last, and a fresh one is behind them all.
+- **TLS handshakes are rationed the same way, always**, 3 a turn. After a thaw the audit saw a gateway with TLS stand still for 200 to 500 ms at a time, as HTTP/1.1 callers
+  reconnected together. The handshakes were inferred to be the cause, not profiled.
 - **A stream is reset, not its connection**, and with `CANCEL`, since client libraries send a `REFUSED_STREAM` again at once.
 - **A healed link is treated like a thaw.** After a 10 s hold its backlog trickles in, so resets come too late to be seen ahead. Refusing it all gave 356 ms;
   the 50 ms rule 132; and reading at most 256 KiB of a connection in a turn, in place of 1 MiB, 62.

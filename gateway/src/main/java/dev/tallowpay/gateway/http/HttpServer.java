@@ -26,13 +26,18 @@ public final class HttpServer {
     /** Of up to 64 KiB each, from one connection. More would keep other callers waiting behind its backlog. */
     private static final int READS_PER_TURN = 4;
 
+    private static final int NEWCOMERS_PER_TURN = 16;
+
+    /** Each takes 1.5 ms, and several times that while its code is cold. */
+    private static final int HANDSHAKES_PER_TURN = 3;
+
     /** For requests that were already on their way when we announced the close. */
     private static final Duration GRACE = Duration.ofSeconds(1);
 
     private static final AttributeKey<Long> CONNECTED_AFTER = AttributeKey.valueOf(HttpServer.class, "connectedAfter");
 
     private final Loop loop;
-    private final Latecomers latecomers;
+    private final Newcomers newcomers;
     private final Connections connections;
     private final @Nullable SslContext tls;
     private @Nullable Channel listener;
@@ -44,7 +49,7 @@ public final class HttpServer {
             RequestHandler handler,
             PrometheusRegistry metrics) {
         this.loop = loop;
-        this.latecomers = new Latecomers(loop);
+        this.newcomers = new Newcomers(loop, tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
         this.tls = tls;
         this.connections = new Connections(loop, limits, handler, metrics);
     }
@@ -91,8 +96,8 @@ public final class HttpServer {
         channel.attr(CONNECTED_AFTER).set(horizon);
         boolean late =
                 connections.handler().abandons(horizon, false) || loop.nanos() - horizon > Connection.PAUSE_NANOS;
-        if (late && latecomers.size() < BACKLOG) {
-            latecomers.add(() -> listening.fireChannelRead(channel));
+        if ((late || tls != null) && newcomers.size() < BACKLOG) {
+            newcomers.add(() -> listening.fireChannelRead(channel));
         } else {
             listening.fireChannelRead(channel);
         }
@@ -124,7 +129,7 @@ public final class HttpServer {
      * @param longestAnswer the most time that the handler can take
      */
     public void drain(Duration longestAnswer, Runnable stopped) {
-        latecomers.takeUpAll();
+        newcomers.takeUpAll();
         if (listener != null) {
             listener.close();
         }

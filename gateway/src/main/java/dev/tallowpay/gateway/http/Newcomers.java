@@ -5,16 +5,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Connections that waited in the accept queue through a pause. They are taken up the newest first, since those callers
- * are the likeliest to be waiting still, and a few in each turn, so that fresh input is read in between.
+ * New connections that would hold up the loop if all were set up at once: those that gathered during a pause, and all that
+ * need a TLS handshake. They are taken up the newest first, since those callers are the likeliest to be waiting still, and
+ * a few in each turn, so that other input is read in between.
  */
-final class Latecomers {
-    private static final int PER_TURN = 16;
-
+final class Newcomers {
     private final Loop loop;
+    private final int perTurn;
     private final Deque<Runnable> waiting = new ArrayDeque<>();
 
-    Latecomers(Loop loop) {
+    Newcomers(Loop loop, int perTurn) {
+        this.perTurn = perTurn;
         this.loop = loop;
     }
 
@@ -34,7 +35,7 @@ final class Latecomers {
     }
 
     private void takeUpSome() {
-        takeUp(PER_TURN);
+        takeUp(perTurn);
         if (!waiting.isEmpty()) {
             // An action added at the end of a turn would run in that same turn.
             loop.execute(() -> loop.atEndOfTurn(this::takeUpSome));

@@ -1,8 +1,8 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.DrillOptions;
-import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.report.TerminalCharts;
 import dev.tallowpay.harness.report.TerminalTable;

@@ -1,7 +1,6 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.Main;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.net.Proxy;

@@ -54,6 +54,8 @@ final class EdgeMetrics {
                 "tallowpay_edge_greetings_total",
                 "Devices that asked for room to come back after silence.",
                 "room");
+        greetings.initLabelValues("yes");
+        greetings.initLabelValues("no");
         paths = new GaugeTable<>(registry, "flow", "shard");
         paths.gauge(
                 "tallowpay_edge_retry_share_ratio",

@@ -1,9 +1,9 @@
 package dev.tallowpay.harness.drill;
 
+import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;
-import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.DrillLog;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.load.Arrivals;

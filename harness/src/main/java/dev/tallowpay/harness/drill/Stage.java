@@ -3,11 +3,11 @@ package dev.tallowpay.harness.drill;
 import static java.util.stream.Collectors.joining;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Launch;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.faults.Fleet;
-import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.faults.Shim;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.load.LoadGenerator;

@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.faults;
 
+import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.harness.faults.ShimControl.Field;
 import java.io.IOException;

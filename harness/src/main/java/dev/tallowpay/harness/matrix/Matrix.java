@@ -3,10 +3,10 @@ package dev.tallowpay.harness.matrix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Drill;
 import dev.tallowpay.harness.drill.DrillOptions;
-import dev.tallowpay.harness.faults.Folders;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.report.Summary;

@@ -1,4 +1,4 @@
-package dev.tallowpay.harness.faults;
+package dev.tallowpay.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -31,6 +31,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
      */
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
+    /** However short its fields, a request may keep its whole header block, and 8/5 of that in decoded text. */
+    private static final int KEPT_PER_BLOCK_BYTE = 3;
+
     private static final long CLOSE_PING = 0;
     private static final long WATCH_PING = -1;
 
@@ -146,7 +149,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         } else {
             Http2Head head = new Http2Head(connection.age().arrivedAt());
             headers.decode(block, head);
-            begin(open(id), head, last);
+            begin(open(id), head, block.length, last);
         }
     }
 
@@ -157,8 +160,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         return stream;
     }
 
-    private void begin(Http2Stream stream, Http2Head head, boolean last) {
+    private void begin(Http2Stream stream, Http2Head head, int blockBytes, boolean last) {
         Inbound request = head.finish();
+        request.keepsAlive(KEPT_PER_BLOCK_BYTE * blockBytes);
         stream.receiving = request;
         stream.receivingSinceSweep = connection.all().sweep();
         stream.declaredBodyBytes = head.declaredBodyBytes();

@@ -26,6 +26,7 @@ public final class Inbound {
     private @Nullable Header repeated;
     private @Nullable Defect defect;
     private int headerBytes;
+    private int keptAliveBytes;
     private byte[] body = EMPTY;
     private int bodyLength;
 
@@ -70,8 +71,13 @@ public final class Inbound {
         }
     }
 
+    /** Notes the size of the buffers of which the target and the headers are views. */
+    void keepsAlive(int bytes) {
+        keptAliveBytes = bytes;
+    }
+
     int heldBytes() {
-        return OVERHEAD_BYTES + target.length() + headerBytes + body.length;
+        return OVERHEAD_BYTES + target.length() + headerBytes + keptAliveBytes + body.length;
     }
 
     public boolean methodIs(String name) {

@@ -73,6 +73,20 @@ class Http2RulesTest {
         assertThat(wire.read().json().path("total").asLong()).isEqualTo(2598);
     }
 
+    /** Each of these has a 16,000-byte :authority, which nobody reads, and a path that keeps its whole block alive. */
+    @Test
+    void unfinishedRequestsAreChargedForTheirWholeHeaderBlocks() {
+        byte[] block = join(hex("83 86 04022f78 017f817c"), new byte[16_000]);
+
+        assertThatThrownBy(() -> {
+                    for (int stream = 1; stream < 2 * 100; stream += 2) {
+                        wire.write(frame(HEADERS, END_HEADERS, stream, block));
+                        wire.awaitRead();
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+
     @Test
     void sendsNoMoreThanAStreamsWindowAllows() throws Exception {
         int length = wire.call(DOCUMENT).body().length();

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.faults.FaultKind;
 import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,7 @@ record Faults(List<Spell> spells) {
             long endUs,
             List<Integer> gateways,
             double silentShare,
-            boolean unmeasuredLink) {
+            ClientLink clientLink) {
         boolean covers(long atUs) {
             return atUs >= startUs && atUs < endUs;
         }
@@ -48,7 +49,7 @@ record Faults(List<Spell> spells) {
                     Math.max(endUs, later.endUs),
                     union(gateways, later.gateways),
                     silentShare,
-                    unmeasuredLink);
+                    clientLink);
         }
 
         private static <T> List<T> union(List<T> some, List<T> more) {
@@ -84,7 +85,7 @@ record Faults(List<Spell> spells) {
                 end == null ? FOREVER : RunRecord.micros(end),
                 fault.gateways(),
                 fault.silentShare(),
-                fault.unmeasuredLink());
+                fault.clientLink());
     }
 
     long firstStartUs() {
@@ -122,7 +123,7 @@ record Faults(List<Spell> spells) {
     long latestArrivalUs(int gateway, long leftUs) {
         long latest = leftUs;
         for (Spell spell : spells) {
-            if (spell.unmeasuredLink()
+            if (spell.clientLink() == ClientLink.UNTIMED
                     && spell.covers(leftUs)
                     && spell.gateways().contains(gateway)) {
                 latest = Math.max(latest, spell.endUs() == FOREVER ? FOREVER : 2 * spell.endUs() - spell.startUs());
@@ -134,7 +135,7 @@ record Faults(List<Spell> spells) {
     boolean delaysLink(int gateway, long atUs) {
         return spells.stream()
                 .anyMatch(spell -> spell.covers(atUs)
-                        && spell.kind().equals(FaultKind.DELAY.label())
+                        && spell.clientLink() != ClientLink.SOUND
                         && spell.gateways().contains(gateway));
     }
 

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.faults;
 
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.time.Duration;
@@ -142,7 +143,7 @@ public final class Timeline {
                 endS,
                 gateways,
                 silentShare,
-                plan.external() && plan.delaysClients());
+                !plan.delaysClients() ? ClientLink.SOUND : plan.external() ? ClientLink.UNTIMED : ClientLink.TIMED);
     }
 
     private static String names(List<Slot> nodes) {

@@ -34,8 +34,7 @@ public record DrillLog(
      * @param endS when it was undone or the process launched; null if it is permanent
      * @param gateways the gateways that it hit, by their position in the generator's list
      * @param silentShare the share of its time in which they were frozen, dead or cut off from clients
-     * @param unmeasuredLink whether it drops, delays or holds their clients' traffic where the generator
-     *     cannot time it, which is between machines
+     * @param clientLink whether it drops, delays or holds their clients' traffic
      */
     public record Fault(
             String id,
@@ -45,7 +44,15 @@ public record DrillLog(
             @Nullable Double endS,
             List<Integer> gateways,
             double silentShare,
-            boolean unmeasuredLink) {}
+            ClientLink clientLink) {}
+
+    public enum ClientLink {
+        SOUND,
+        /** Held up, and the generator timed each write. */
+        TIMED,
+        /** Held up from outside the harness, where the generator cannot time it. */
+        UNTIMED
+    }
 
     /** User plus system time so far. */
     public record CpuSample(double atS, double cpuS) {}

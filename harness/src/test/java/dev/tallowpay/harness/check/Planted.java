@@ -4,6 +4,7 @@ import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.harness.history.FeedPage;
 import dev.tallowpay.harness.history.FeedPage.Event;
 import dev.tallowpay.harness.history.FinalState;
@@ -152,11 +153,11 @@ final class Planted {
     }
 
     void fault(String id, double startS, double endS) {
-        faults.add(new DrillLog.Fault(id, "freeze", List.of("ledger-0"), startS, endS, List.of(), 1, false));
+        faults.add(new DrillLog.Fault(id, "freeze", List.of("ledger-0"), startS, endS, List.of(), 1, ClientLink.SOUND));
     }
 
     /** Puts a fault of the first gateway in place of the first fault. */
-    void gatewayFault(String kind, double silentShare, boolean unmeasuredLink) {
+    void gatewayFault(String kind, double silentShare, ClientLink clientLink) {
         DrillLog.Fault old = faults.getFirst();
         faults.set(
                 0,
@@ -168,7 +169,7 @@ final class Planted {
                         old.endS(),
                         List.of(0),
                         silentShare,
-                        unmeasuredLink));
+                        clientLink));
     }
 
     void delay(Delay.Cause cause, double fromS, double toS) {

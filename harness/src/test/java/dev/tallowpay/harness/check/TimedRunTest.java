@@ -11,6 +11,7 @@ import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Report.Verdict;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Delay;
+import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Threshold;
 import dev.tallowpay.harness.history.Threshold.Metric;
@@ -160,7 +161,7 @@ class TimedRunTest {
 
     @Test
     void aStarvedGatewayIsExcusedOnlyForTheShareOfTimeInWhichItStoodStill() throws IOException {
-        run.gatewayFault("cpu_starvation", 0.9, false);
+        run.gatewayFault("cpu_starvation", 0.9, ClientLink.SOUND);
         assertThat(play(20, slowRefusals(refused().setTookUs(1_500_000)))
                         .faults()
                         .getFirst()
@@ -170,7 +171,7 @@ class TimedRunTest {
 
     @Test
     void aRefusalOverASlowLinkIsExcusedOnlyForItsOwnTimeOnIt() throws IOException {
-        run.gatewayFault("delay", 0, false);
+        run.gatewayFault("delay", 0, ClientLink.TIMED);
         Report report = play(
                 20,
                 slowRefusals(refused().setTookUs(550_000).setBackUs(200_000))
@@ -182,8 +183,10 @@ class TimedRunTest {
     void aWaitForAConnectionCountsUnlessTheLinkWasSlow() throws IOException {
         assertThat(Planted.broken(play(20, slowRefusals(refused().setWaitUs(150_000)))))
                 .containsExactly("recovery");
+        run.gatewayFault("delay", 0, ClientLink.SOUND);
+        assertThat(Planted.broken(run.check())).as("a delay behind the gateway").containsExactly("recovery");
 
-        run.gatewayFault("delay", 0, false);
+        run.gatewayFault("delay", 0, ClientLink.TIMED);
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
     }
 
@@ -271,7 +274,7 @@ class TimedRunTest {
                         "by gateway: gateway-0 100%",
                         "5 s 33%");
 
-        run.gatewayFault("freeze", 1, false);
+        run.gatewayFault("freeze", 1, ClientLink.SOUND);
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
     }
 
@@ -326,7 +329,7 @@ class TimedRunTest {
 
     @Test
     void aLateStartIsExcusedOnlyByItsOwnAttemptsTimeOnTheLink() throws IOException {
-        run.gatewayFault("hold", 1, false);
+        run.gatewayFault("hold", 1, ClientLink.TIMED);
         long request = run.checkout(6.994, refused()).getId();
         Report report = play(20, atS -> {
             outageUntil(9).accept(atS);
@@ -349,7 +352,7 @@ class TimedRunTest {
 
     @Test
     void aLinkThatCouldNotBeTimedExcusesOnlyAttemptsThatLeftDuringItsFault() throws IOException {
-        run.gatewayFault("drop", 1, true);
+        run.gatewayFault("drop", 1, ClientLink.UNTIMED);
         long before = run.checkout(4, refused()).getId();
         long during = run.checkout(6, refused()).getId();
         Report report = play(20, atS -> {

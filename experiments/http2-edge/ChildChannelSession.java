@@ -18,8 +18,8 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrame;
 
 /**
- * HTTP/2 the usual Netty way, with a channel for each stream. It has only what the benchmark needs: to time it in 0.1.0, have
- * ProtocolSniffer call {@link #install} in place of making an Http2Session.
+ * HTTP/2 the usual Netty way, with a channel for each stream. It has only what the benchmark needs: to time it in
+ * 0.1.0, have ProtocolSniffer call {@link #install} in place of making an Http2Session.
  */
 final class ChildChannelSession implements Session {
     static Session install(ChannelHandlerContext context, Connection connection) {

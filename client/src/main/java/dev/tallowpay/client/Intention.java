@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A transport sends an attempt to {@link #gateway} at {@link #dueAt}, and reports its end with {@link
  * #answered}, {@link #silent} or {@link #unreachable}. Each of them says whether another attempt is due;
- * if not, {@link #outcome} is the result. While {@link #greetsFirst} says so, what is due is a greeting, whose end it reports with
- * {@link #greeted}. Not thread-safe.
+ * if not, {@link #outcome} is the result. While {@link #greetsFirst} says so, what is due is a greeting, whose end it
+ * reports with {@link #greeted}. Not thread-safe.
  */
 public final class Intention {
     /** The {@code code} of a problem that is reported with {@link #refusedUnread}. */
@@ -119,8 +119,8 @@ public final class Intention {
     }
 
     /**
-     * The attempt was refused with the code {@link #UNREAD}. Its gateway had been silent or far behind, and booked no return, so
-     * the caller returns as those do who timed out, but is in no doubt about this attempt.
+     * The attempt was refused with the code {@link #UNREAD}. Its gateway had been silent or far behind, and booked no
+     * return, so the caller returns as those do who timed out, but is in no doubt about this attempt.
      *
      * @return whether another attempt is due
      */
@@ -199,7 +199,10 @@ public final class Intention {
         return giveUpAt - now > 0;
     }
 
-    /** Every device is locked out, and they must not all be at the door when it opens. Gateways count their return as a retry. */
+    /**
+     * Every device is locked out, and they must not all be at the door when it opens. Gateways count their return as a
+     * retry.
+     */
     private boolean lockedOut(long now, RandomGenerator random) {
         number++;
         return greetLater(1, now, random);

@@ -54,7 +54,10 @@ public final class Survey {
         refuge = refuge < 0 ? i : Math.min(refuge, i);
     }
 
-    /** The share of the gateways that seem silent, the device's own included. The fewer, the sooner their callers can all be back. */
+    /**
+     * The share of the gateways that seem silent, the device's own included. The fewer, the sooner their callers can
+     * all be back.
+     */
     double spanShare() {
         return (1.0 + witnesses.length - replies) / (1 + witnesses.length);
     }

@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Devices that run the real {@link Intention} while some gateways are silent for 10 s. Gateways that are not silent
- * answer everything at once and always have room, so the model shows what the devices do by themselves. {@link #main} prints a table.
+ * answer everything at once and always have room, so the model shows what the devices do by themselves. {@link #main}
+ * prints a table.
  */
 record SilenceModel(Design design, Fault fault, int gateways, int silent, int patienceSeconds, long seed) {
     enum Design {

@@ -143,7 +143,10 @@ record Folder(Path dir) {
         replace(file, text, WORLD_READABLE, true);
     }
 
-    /** As {@link #write}, but a power cut may leave it empty: for what is written at each launch of a node, and ends with it. */
+    /**
+     * As {@link #write}, but a power cut may leave it empty: for what is written at each launch of a node, and ends
+     * with it.
+     */
     void writeUnsynced(Path file, String text) {
         replace(file, text, OWNER_ONLY, false);
     }

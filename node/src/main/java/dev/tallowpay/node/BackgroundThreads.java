@@ -20,8 +20,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Confines the threads whose work can wait, the optimising compiler, RocksDB's compactions and a follower's catch-up, to the last quarter of
- * the CPUs that this process may use. Every node of a machine chooses the same ones, so together they take no more.
+ * Confines the threads whose work can wait, the optimising compiler, RocksDB's compactions and a follower's catch-up,
+ * to the last quarter of the CPUs that this process may use. Every node of a machine chooses the same ones, so together
+ * they take no more.
  *
  * <p>Each such thread can keep a core busy for seconds, and a tier's nodes all need them at the same moment. A low
  * priority is not enough: once every core is busy, with whatever, Linux stops looking for the best one to wake a loop on.

@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
-/** The retry budget and the appointment books of one kind of request, at the share that every service on its path allows. Not thread-safe. */
+/**
+ * The retry budget and the appointment books of one kind of request, at the share that every service on its path
+ * allows. Not thread-safe.
+ */
 public final class RetryPath {
     /** An edge with fewer first attempts a second than this is no danger to anybody. */
     private static final double QUIET_EDGE_RATE = 10;

@@ -37,7 +37,10 @@ final class UsualRate {
         count += weight;
     }
 
-    /** Marks one request as part of some trouble. Traffic that grows in trouble may be its cause or its effect, and is not usual. */
+    /**
+     * Marks one request as part of some trouble. Traffic that grows in trouble may be its cause or its effect, and is
+     * not usual.
+     */
     void trouble() {
         troubled++;
     }

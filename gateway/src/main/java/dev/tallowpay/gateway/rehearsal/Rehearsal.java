@@ -34,7 +34,10 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** Blocks until that many are sent or the time is up, and plays each script at least once. Leaves no thread or socket behind. */
+    /**
+     * Blocks until that many are sent or the time is up, and plays each script at least once. Leaves no thread or
+     * socket behind.
+     */
     public static Tally run(int requests, Duration limit) {
         long endsAt = System.nanoTime() + limit.toNanos();
         byte[] secret = new byte[SECRET_BYTES];

@@ -47,7 +47,8 @@ import javax.net.ssl.TrustManagerFactory;
  * new token, key and trace. Run it with bench/gateway/run.
  *
  * <p>Arguments: a folder with cert.pem and key.pem, then any of {@code http1}, {@code tls}, {@code huffman}, {@code
- * refuse}, {@code parsed} or {@code unread} (refuse after parsing the body, or before checking the token), {@code single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
+ * refuse}, {@code parsed} or {@code unread} (refuse after parsing the body, or before checking the token), {@code
+ * single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
  */
 public final class GatewayBenchmark {
     private static final int CLIENTS = 6;

@@ -68,7 +68,10 @@ final class CapacitySearch {
         return rate / Math.sqrt(CLIMB);
     }
 
-    /** Where short trials stop passing: the middle of a narrow bracket, sought from a guess outwards in strides that grow. */
+    /**
+     * Where short trials stop passing: the middle of a narrow bracket, sought from a guess outwards in strides that
+     * grow.
+     */
     private double limit(double guess, Predicate<Trial> test) throws IOException, InterruptedException {
         boolean upwards = passes(guess, TRIES, test);
         double near = guess;

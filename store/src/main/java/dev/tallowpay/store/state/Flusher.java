@@ -21,7 +21,10 @@ final class Flusher implements AutoCloseable {
     /** Lets a quiet shard's log be cut too. */
     private static final long FLUSH_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** Replicas fill their buffers in step. Flushing at random between this and full keeps them from all doing it at once. */
+    /**
+     * Replicas fill their buffers in step. Flushing at random between this and full keeps them from all doing it at
+     * once.
+     */
     private static final double LEAST_FULLNESS = 0.75;
 
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();

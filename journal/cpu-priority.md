@@ -16,7 +16,7 @@ The whole store killed, with the method of [compiling.md](compiling.md). Each ce
 | **Only some of the CPUs** | At 39,000/s: recovery in 1.5, 1.7 and 1.7 s, against 4.1 and 5.0 s in the same drill without. |
 
 I had been sure of `SCHED_IDLE`. My explanation, not traced in the kernel, is that it keeps every core busy: a waking loop then queues on its last core, and no core goes idle and pulls it over. Priority decides who runs on a core, and the loops' trouble
-was finding one. Affinity leaves the other cores as they were, needs no privilege, and needs no agreement: every node picks the last of the CPUs that it may use.
+was finding one. Affinity leaves the other cores as they were, needs no privilege, and needs no agreement: every node works its share out from the CPUs that it may use.
 
 How many, once C2 had less to do? Recovery in seconds, on two machines:
 
@@ -30,6 +30,9 @@ How many, once C2 had less to do? Recovery in seconds, on two machines:
 
 That is mostly noise: what decides a single start is how much log there is to apply and whether a merge falls into it. A quarter was chosen because an eighth is less than compactions need in the long run (3 to 5 us a checkout on each replica, of about 100 in all), and because
 all 15 nodes of a new cluster must compile within the warm-up. `SCHED_IDLE` was left out because a starved compaction has no bound. The call into the C library costs 20 to 75 ms on the main thread, after the node has begun to serve.
+
+At first all tiers shared one quarter. That was a mistake: a new cluster needs 35 CPU-seconds of C2, so it was still compiling when a drill's 15 s of warm-up ended. With a quarter for each tier, goodput in the next 5 s, at about the machines' whole capacity, was
+better in three pairs of four: 42,000 and 40,100 against 35,900 and 44,000 of 44,000 offered on one machine, and twice all 48,500 against 45,400 and 43,300 on another.
 
 ## Gateways before inner tiers
 

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
@@ -20,9 +21,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Confines the threads whose work can wait, the optimising compiler, RocksDB's compactions and a follower's catch-up,
- * to the last quarter of the CPUs that this process may use. Every node of a machine chooses the same ones, so together
- * they take no more.
+ * Confines the threads whose work can wait (the optimising compiler, RocksDB's compactions, a follower's catch-up) to a
+ * quarter of the CPUs that this process may use. Each tier has its own quarter, so its nodes together take no more,
+ * while a whole cluster that starts can use them all.
  *
  * <p>Each such thread can keep a core busy for seconds, and a tier's nodes all need them at the same moment. A low
  * priority is not enough: once every core is busy, with whatever, Linux stops looking for the best one to wake a loop on.
@@ -40,13 +41,13 @@ final class BackgroundThreads {
     private BackgroundThreads() {}
 
     /** Call once the threads exist. */
-    static void confine() {
-        assign(ALWAYS, BackgroundThreads::lastQuarter);
+    static void confine(Tier tier) {
+        assign(ALWAYS, cpus -> shareOf(tier, cpus));
     }
 
     /** An {@link dev.tallowpay.store.ApplyPriority}. */
     static void setApplying(boolean background) {
-        assign(APPLYING, background ? BackgroundThreads::lastQuarter : UnaryOperator.identity());
+        assign(APPLYING, cpus -> background ? shareOf(Tier.STORE, cpus) : cpus);
     }
 
     /** It needs no privilege, and a node that is denied it runs on as it is. */
@@ -62,11 +63,14 @@ final class BackgroundThreads {
         }
     }
 
-    static BitSet lastQuarter(BitSet cpus) {
-        BitSet last = (BitSet) cpus.clone();
-        int others = cpus.cardinality() - Math.ceilDiv(cpus.cardinality(), 4);
-        cpus.stream().limit(others).forEach(last::clear);
-        return last;
+    /** Rounded outwards, so that no tier is left without a CPU. */
+    static BitSet shareOf(Tier tier, BitSet cpus) {
+        int tiers = Tier.values().length;
+        int from = cpus.cardinality() * tier.ordinal() / tiers;
+        int until = Math.ceilDiv(cpus.cardinality() * (tier.ordinal() + 1), tiers);
+        BitSet share = new BitSet();
+        cpus.stream().limit(until).skip(from).forEach(share::set);
+        return share;
     }
 
     private static List<Integer> find(List<String> names) throws IOException {

@@ -75,7 +75,7 @@ final class RunningNode {
                 .join();
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
         AdminPort.open(rpc, health, new InetSocketAddress(admin, config.adminPort()));
-        BackgroundThreads.confine();
+        BackgroundThreads.confine(config.tier());
         LOG.log(Level.INFO, "started as pid " + ProcessHandle.current().pid());
         return new RunningNode(rpc, role, health, calls);
     }

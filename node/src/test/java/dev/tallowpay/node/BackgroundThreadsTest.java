@@ -2,6 +2,7 @@ package dev.tallowpay.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -10,14 +11,24 @@ import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BackgroundThreadsTest {
     @Test
     void aQuarterIsRoundedUpAndTakenFromTheCpusAllowed() {
-        assertThat(BackgroundThreads.lastQuarter(cpus(3))).isEqualTo(cpus(3));
-        assertThat(BackgroundThreads.lastQuarter(cpus(0, 1))).isEqualTo(cpus(1));
-        assertThat(BackgroundThreads.lastQuarter(cpus(2, 4, 6, 64, 70))).isEqualTo(cpus(64, 70));
+        assertThat(BackgroundThreads.shareOf(Tier.STORE, cpus(3))).isEqualTo(cpus(3));
+        assertThat(BackgroundThreads.shareOf(Tier.STORE, cpus(0, 1))).isEqualTo(cpus(1));
+        assertThat(BackgroundThreads.shareOf(Tier.STORE, cpus(2, 4, 6, 64, 70))).isEqualTo(cpus(64, 70));
+    }
+
+    @Test
+    void eachTierHasAQuarterOfItsOwn() {
+        BitSet eight = cpus(0, 1, 2, 3, 4, 5, 6, 7);
+
+        assertThat(Stream.of(Tier.values()).map(tier -> BackgroundThreads.shareOf(tier, eight)))
+                .containsExactly(cpus(0, 1), cpus(2, 3), cpus(4, 5), cpus(6, 7));
+        assertThat(BackgroundThreads.shareOf(Tier.GATEWAY, cpus(3))).isEqualTo(cpus(3));
     }
 
     @Test
@@ -28,10 +39,10 @@ class BackgroundThreadsTest {
             compaction.submit(() -> {}).get();
             loop.submit(() -> {}).get();
 
-            BackgroundThreads.confine();
+            BackgroundThreads.confine(Tier.STORE);
 
             assertThat(compaction.submit(BackgroundThreadsTest::ownCpus).get())
-                    .isEqualTo(BackgroundThreads.lastQuarter(allowed));
+                    .isEqualTo(BackgroundThreads.shareOf(Tier.STORE, allowed));
             assertThat(loop.submit(BackgroundThreadsTest::ownCpus).get()).isEqualTo(allowed);
             assertThat(ownCpus()).isEqualTo(allowed);
         }
@@ -46,7 +57,7 @@ class BackgroundThreadsTest {
             assertThat(apply.submit(() ->
                                     flush.submit(BackgroundThreadsTest::ownCpus).get())
                             .get())
-                    .isEqualTo(BackgroundThreads.lastQuarter(allowed));
+                    .isEqualTo(BackgroundThreads.shareOf(Tier.STORE, allowed));
 
             apply.submit(() -> BackgroundThreads.setApplying(false)).get();
 

@@ -1,7 +1,7 @@
 # 250 processes on one machine
 
-**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. It was
-**not reached**. The same machine carries that load on `compact`. Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
+**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. Three tries
+failed; the fourth is what ships, and its figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
 machine, three for each row, taken in turn.
 
 ## First try: the harness fell over
@@ -22,10 +22,10 @@ Each run was stopped 8 s after the warm-up, as it had clearly failed. Cores are 
 | Compiler | Goodput of 80,000/s | Gateways | Pricing | Ledgers | Stores | Generator |
 |---|---|---|---|---|---|---|
 | C1 only, in every tier | 5,400-9,700 | 12.5 | 3.2 | 3.3 | 6.9 | 3.1 |
-| C1 only in pricing and ledgers (shipped) | 7,300-11,500 | 7.3 | 6.0 | 3.1 | 7.5 | 3.2 |
+| C1 only in pricing and ledgers | 7,300-11,500 | 7.3 | 6.0 | 3.1 | 7.5 | 3.2 |
 
-C1 alone costs the gateways 70% more, so they keep C2. The shipped flags for pricing and ledgers are a judgement, not a measured gain:
-no run compared them with C2 under the repaired harness.
+C1 alone costs the gateways 70% more, so they keep C2. C1 for pricing and ledgers was a judgement, not a measured gain:
+no run compared it with C2 under the repaired harness.
 
 **Wrong guesses.** An estimate from the bare forwarder put the whole at about 25 cores, and a longer warm-up was expected to settle it.
 Instead the inner tiers use 17 cores to serve a tenth of the load, so their cost follows turns and links, not requests. Goodput this far
@@ -66,7 +66,28 @@ A third new run was stopped for lack of time while it set prices. The other five
 a verdict on any promise. The script kept neither latencies nor the cores of the gateways and the generator.
 
 The best run carried a third of the load before the stall. For both commits goodput falls as the wait for the host rises, and the ranges
-overlap, so these runs suggest a gain and do not establish one. The half-size model did not predict the full size; why is not known.
+overlap, so these runs suggest a gain and do not establish one. The half-size model did not predict the full size; see the catalog, below.
+
+## Fourth try: count the cores by thread
+
+Reading each thread's `schedstat` every 10 s, by tier and kind, showed five costs. A model a quarter of the size carried its load at a p99 of 78 ms and showed
+hardly any of the first, which grows with nodes times products. So the work was done on one of four fifths, on 24 cores.
+
+| Cost | How it showed | Change |
+|---|---|---|
+| 120 copies of the catalog | Pricing at twice the ledgers' CPU, all through the warm-up | [One scan for all nodes](catalog-copy.md) |
+| Turns of two or three calls | Pricing and ledgers at 10.7 cores of 24 | [Shifts](shifts.md): 6.2 with all nodes at work, 3.5 with a third |
+| Code that stayed interpreted | All gateways' C2 threads at 4.6 cores together, 65 s after the start. The compiler's log had the admission code's *first* compilation there. | The start-up cache's thin profile had delayed it. The delay is off, and this topology sends code to C2 after 2^13 calls, not 2^16, since a turn comes only 200 times a second. |
+| Calls leaking out of lanes | By reading `PeerScore` | [shifts.md](shifts.md) |
+| False bunches | By reading `PeerClock`: a link's best delay was the least of 800 ms, which on a quiet link is one or two samples. If they were late, the next calls looked early, and were held. | A period needs eight samples. |
+
+The last two were not measured alone. Nor was making the loop a `FastThreadLocalThread`, without which Netty keeps no pools for it.
+
+What is left at 62,000/s on the model, of 24 cores: gateways 3.8, pricing 1.9, ledgers 1.6, stores 8.7 and the generator 1.8. Applying commands
+is 4.6 of the stores' share, and the largest single cost; its profile is flat.
+
+**Wrong guesses.** That system calls and context switches were the cost: the kernel had 17%. That C1 was the right compiler for quiet nodes: once a third of them
+do the work, C2 repays itself within the warm-up.
 
 ## The same load on `compact`
 
@@ -86,4 +107,4 @@ not the capacity search, so it does not settle the goal of 125 CPU-us at capacit
 ## The warm-ups were put back
 
 The default went from 15 to 30 s, and that of `peak` from 60 to 130 s, after runs that failed. That made the drills easier and the
-system no better, so both are back at their first values. The figures above were not measured again.
+system no better, so both are back at their first values. The fourth try has the short ones; the other figures were not measured again.

@@ -69,7 +69,8 @@ Sparse shards now share one book. 32 gateways, 20 shards, a 4 s stall; the worse
 
 Two `SurgeHold`s and `Arrears` were three forms of one idea: after a silence, no more can be late than have been missing. Each held first attempts at the old rate and let the retry budget
 come on top, which fails whenever a second's organic traffic is 2% under its mean. The one hold caps first attempts and retries together, four standard deviations under the bound. At 4,000
-calls/s that is 1.12x, so a small fleet drains its backlog more slowly for 20 s after a silence.
+calls/s that is 1.12x and at 300 it is 1.05x, which left a small fleet's retries no room: 61% of a 3 s freeze finished. The margin is needed only while new-looking requests may not be new, so
+with marked callers alone it is lifted 3 s after a long silence. That gives 89%.
 
 ## Wrong guesses
 

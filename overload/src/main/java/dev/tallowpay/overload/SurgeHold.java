@@ -48,6 +48,7 @@ public final class SurgeHold {
     private static final long REVIEW_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final double BOUND = 1.2;
+    private static final double FULL_BUDGET = 1 + RetryBudget.MAX_SHARE;
 
     /** A window's organic requests may fall short of the usual rate by this many standard deviations. */
     private static final double CHANCE = 4;
@@ -113,6 +114,10 @@ public final class SurgeHold {
     private double came;
     private long holdUntil;
     private long reviewAt;
+
+    /** Until when requests that are not new may well be among those that look it. */
+    private long doubtUntil;
+
     private boolean mayBePause;
 
     /** For a server that stands alone. */
@@ -129,6 +134,7 @@ public final class SurgeHold {
         steadySince = now;
         lastReadAt = now;
         reportedAt = now;
+        doubtUntil = now;
     }
 
     /**
@@ -159,6 +165,9 @@ public final class SurgeHold {
     /** Says whether to pass a call on, and counts it if so. */
     boolean admits(Rank rank) {
         long now = clock.nanos();
+        if (rank == Rank.UNMARKED_FIRST) {
+            doubtFor(WINDOW_NANOS, now);
+        }
         return !holding(now) || allowance.tryTake(now, rank.keptPart());
     }
 
@@ -259,6 +268,13 @@ public final class SurgeHold {
         }
         holdUntil = now + LONGEST_LATE_NANOS;
         reviewAt = now + WINDOW_NANOS;
+        // A brief silence may begin a delay, whose end can come at any time. After a long one, late copies come at
+        // once.
+        doubtFor(brief ? LONGEST_LATE_NANOS : STEADY_NANOS, now);
+    }
+
+    private void doubtFor(long nanos, long now) {
+        doubtUntil = now + Math.max(nanos, doubtUntil - now);
     }
 
     private boolean holding(long now) {
@@ -314,7 +330,10 @@ public final class SurgeHold {
         // Servers that were silent together come back together, before they have heard from each other.
         theirs += now - steadySince < INTRODUCTION_NANOS ? Math.max(0, unheard) * heldRate / sharers : 0;
         double leastOrganic = heldRate * (1 - CHANCE / Math.sqrt(Math.max(LEAST_WINDOW, heldRate)));
-        double rate = BOUND * leastOrganic * (theirs == 0 ? 1 : demand / (demand + theirs));
+        // Requests that are surely new are their own base, and need no margin that would crowd out a small fleet's
+        // retries.
+        double total = Math.max(BOUND * leastOrganic, now - doubtUntil > 0 ? FULL_BUDGET * heldRate : 0);
+        double rate = total * (theirs == 0 ? 1 : demand / (demand + theirs));
         allowance.adjust(rate, Math.sqrt(rate), now);
     }
 

@@ -71,6 +71,14 @@ class AmplificationTest {
     }
 
     @Test
+    void aSmallFleetHasItsRetryBudgetSoonAfterASilence() {
+        Figures figures =
+                withinBound(new Load(1, 300, 30, 0), List.of(new Mishap(Kind.FREEZE, 1, CALM_S, CALM_S + 3)), 1);
+
+        assertThat(figures.finished()).isGreaterThan(0.85);
+    }
+
+    @Test
     void holdsWhenALongSilenceFallsOnAFullBook() {
         withinBound(
                 OURS,

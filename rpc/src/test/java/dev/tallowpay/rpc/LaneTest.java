@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -30,13 +29,14 @@ class LaneTest {
             @ForAll @IntRange(min = 1, max = 40) int shards,
             @ForAll @IntRange(max = 5000) int callsPerGateway) {
         Roster roster = roster(gateways, pricing, shards);
-        Assume.that(pricing <= Shifts.MAX_TEAM * roster.lanes());
+        // A lane that is longer than a team has spares, until the load calls for all of its nodes.
+        int calls = pricing <= Shifts.MAX_TEAM * roster.lanes() ? callsPerGateway : Integer.MAX_VALUE;
         double[] load = new double[pricing];
         int draws = 8 * ROUND_MILLIS;
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
             for (int shard = 0; shard < shards; shard++) {
                 Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
-                lane.carry(callsPerGateway);
+                lane.carry(calls);
                 for (int draw = 0; draw < draws; draw++) {
                     load[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
                 }
@@ -61,14 +61,17 @@ class LaneTest {
     void aGatewayPrefersAsFewNodesInALargeClusterAsInASmallOne(@ForAll @IntRange(min = 1, max = 4) int scale) {
         Roster roster = roster(40 * scale, 120 * scale, 10 * scale);
         Set<Integer> preferred = new HashSet<>();
+        Set<Integer> atOneMoment = new HashSet<>();
         for (int shard = 0; shard < roster.shards(); shard++) {
             Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).get(3), Tier.PRICING, shard);
+            atOneMoment.addAll(List.of(lane.preferred(0, 100), lane.preferred(0.999, 100)));
             for (int millis = 0; millis < ROUND_MILLIS; millis++) {
                 preferred.addAll(List.of(lane.preferred(0, millis), lane.preferred(0.999, millis)));
                 assertThat(lane.nearest()).contains(lane.ring().get(lane.preferred(0.5, millis)));
             }
         }
         assertThat(preferred).hasSizeLessThanOrEqualTo(10 * Shifts.MAX_TEAM);
+        assertThat(atOneMoment).hasSizeLessThanOrEqualTo(20);
     }
 
     @Test

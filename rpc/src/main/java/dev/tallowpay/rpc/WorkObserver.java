@@ -23,7 +23,9 @@ public interface WorkObserver {
     /** Frames that are not calls. */
     enum Upkeep {
         REPLICATION,
-        HEARTBEATS
+        HEARTBEATS,
+        /** A gateway's reply to a device that asks whether it may return. */
+        GREETINGS
     }
 
     /** Called on the loop as such a frame is written to its link. */

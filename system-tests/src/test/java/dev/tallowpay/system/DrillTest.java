@@ -72,6 +72,7 @@ class DrillTest {
                 .allMatch(status -> status.asText().equals("held"));
         assertThat(report.path("faults")).isNotEmpty();
         assertThat(report.at("/background_calls/replication").asLong()).isPositive();
+        assertThat(report.at("/background_calls/greetings").isNumber()).isTrue();
         assertThat(out().resolve("report.html")).isNotEmptyFile();
         assertThat(nodesLeft()).isEmpty();
 

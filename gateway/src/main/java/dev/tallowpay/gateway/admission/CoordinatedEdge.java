@@ -96,6 +96,7 @@ public final class CoordinatedEdge implements Edge {
     public boolean promiseRoom() {
         boolean room = reception.promiseRoom();
         metrics.greeted(room);
+        observer.sent(WorkObserver.Upkeep.GREETINGS);
         return room;
     }
 

@@ -78,8 +78,9 @@ final class DiskFaults {
     Evidence emptyDisk(List<Slot> nodes, Lifetime lifetime) throws IOException, InterruptedException {
         return processFaults.crash(nodes, lifetime, () -> {
             for (Slot node : nodes) {
-                Folders.delete(dataDir(node));
-                Files.createDirectories(dataDir(node));
+                Path data = dataDir(node);
+                Folders.delete(data);
+                Files.createDirectories(data);
             }
             return ", their data deleted";
         });
@@ -88,8 +89,9 @@ final class DiskFaults {
     Evidence oldDisk(List<Slot> nodes, Lifetime lifetime) throws IOException, InterruptedException {
         return processFaults.crash(nodes, lifetime, () -> {
             for (Slot node : nodes) {
-                Folders.delete(dataDir(node));
-                Folders.copy(backups.resolve(node.name()), dataDir(node));
+                Path data = dataDir(node);
+                Folders.delete(data);
+                Folders.copy(backups.resolve(node.name()), data);
             }
             return ", their data put back as it was before the load";
         });

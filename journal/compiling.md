@@ -34,7 +34,7 @@ First, a cache for each tier, trained under load. At 46,000/s:
 A better training alone was the worst of all, which I had not expected. With a profile at hand, each method goes to C2 at its first report, after 2,048 calls, and with every branch kept ([first-fault.md](first-fault.md)) each compilation is huge.
 C1 alone recovers best, and costs 60% more for good. Inlining still less (`FreqInlineSize=50`, six levels) saved nothing more: 14 to 15 CPU-s, spent on more and smaller methods.
 
-Second, when a method reports (`Tier2InvokeNotifyFreqLog`). At 39,000/s on a slower machine, where the default had cost 19:
+Second, when a method reports (`Tier2InvokeNotifyFreqLog`). At 39,000/s on a slower machine, where the default had cost 19 in an earlier drill:
 
 | Calls before C2 | C2, CPU-s | Goodput | Later, us a checkout |
 |---|--:|---|--:|
@@ -74,7 +74,7 @@ an election are in the profiles.
 
 It only matters that C2 compiled a method there, so that its profile is kept. The price is 15 s on 8 cores and 47 s on 2, once for each build, and 150 MB for 43. The demo goes without.
 
-A third of what a starting store compiled in its first seconds was the JDK's code for reading jars and generating classes, hot in the training only because that has no cache. The training now excludes it.
+A third of what a starting store compiled in its first seconds was the JDK's code for reading jars and generating classes, hot in the training only because that has no cache. The training now excludes it; the gain was too small to measure.
 
 ## The first request of a kind
 
@@ -90,7 +90,7 @@ With a trained cache I hoped to delete [the rehearsal](cold-gateway.md). All gat
 | None | 0.6, 0.7 | 230, 274 |
 | One pass of 339 requests | 0.6, 0.7 | 36, 81 |
 | 0.3 s | 0.8, 0.6 | 155, none refused |
-| **1 s**, 10,000 requests | 1.3 | none refused, here and in four matrix cases and drills |
+| **1 s**, 10,000 requests | 1.3 | none refused |
 
 On a full machine that second gave as few as 4,400 requests, so the rehearsal is now 10,000 requests, cut off at 3 s.
 
@@ -99,4 +99,19 @@ The other tiers get none. A cold gateway must refuse quickly, while a cold inner
 ## Not built
 
 - **Filling the head cache from the newest file.** Reading heads one by one is a third of a cold apply thread's time, 2.6 CPU-s in all. That is half a second of recovery, for a new way to serve a stale balance.
-- **Huge pages.** 65% of a cold store's collection pauses is the kernel clearing fresh pages, which is slow on these virtual machines. `-XX:+UseTransparentHugePages` made no difference that four starts could show.
+- **Huge pages.** 65% of a cold store's collection pauses is the kernel clearing fresh pages, which is slow on these virtual machines. `-XX:+UseTransparentHugePages` made no difference that five starts could show.
+
+## Where it ended
+
+With [cpu-priority.md](cpu-priority.md), at `a056dd9`: `matrix --only '^(crash|rolling_restart|power_loss)'`, one drill a case, on two 8-core virtual machines at 38,000 and 40,500/s. Each cell is recovery in seconds and refusal p99 in ms, for the 4 s and the 10 s case.
+
+| | Gateways | Pricing | Ledgers | Store | Store leaders |
+|---|---|---|---|---|---|
+| `crash` | 2.9, **116**; 1.7, **131** | 2.0, 29; 3.4, 15 | 2.8, 21; 1.7, 7 | 4.4, 29; 3.1, 6 | 0.1, 56; 0.1, 21 |
+| `rolling_restart` | 0.5, 35; 0.0, 52 | 2.0, 53; 0.0, 73 | 3.4, 45; 0.0, 37 | 4.8, 50; 1.0, 37 | |
+| `power_loss` | | | | 4.2, 21; 2.9, 7 | |
+
+All 20 met their recovery goal, some narrowly, and 18 held all five promises. Two things are left:
+
+- When all gateways return, 90% or more of the slow refusals are one gateway's, in its first second. In the run whose logs I read it had opened 0.2 s before the other, and so had every caller to itself.
+- Four of the ten drills on one machine applied only 96 to 98.7% of their checkouts before the fault, which fails `warm_checkouts`, so 15 cases passed. A new cluster is barely warm after 15 s at that load.

@@ -12,11 +12,11 @@ The whole store killed, with the method of [compiling.md](compiling.md). Each ce
 | Option | Result |
 |---|---|
 | Niceness 19 for C2, against the nodes' 10 | No gain. C2 still took 3 to 4 cores, and the two gateway loops together still waited 0.9 to 1.1 s a second. |
-| `SCHED_IDLE` | Worse or the same: 4 of 4 starts were under 90% after 11 s, where the one beside them without it was back in 7. The loops waited as long as before. |
-| **Only some of the CPUs** | At 39,000/s: recovery in 1.5, 1.7 and 1.7 s, against 4.1 and 5.0 s in the same drill without. |
+| `SCHED_IDLE` | Worse: five starts of six were still under 90% after 11 s, where two without it were back in 7 and 10. The loops waited as long as before. |
+| **Only some of the CPUs** | At 39,000/s: recovery in 4.1 s on one CPU, and 1.5 to 1.7 s in three starts that had other settings here too, against 5.0 s without. The gateway loops waited 0.5 to 0.7 s a second, against 0.95. |
 
 I had been sure of `SCHED_IDLE`. My explanation, not traced in the kernel, is that it keeps every core busy: a waking loop then queues on its last core, and no core goes idle and pulls it over. Priority decides who runs on a core, and the loops' trouble
-was finding one. Affinity leaves the other cores as they were, needs no privilege, and needs no agreement: every node works its share out from the CPUs that it may use.
+was finding one. The evidence for affinity is the loops' wait more than the recovery times. It leaves the other cores as they were, needs no privilege, and needs no agreement: every node works its share out from the CPUs that it may use.
 
 How many, once C2 had less to do? Recovery in seconds, on two machines:
 

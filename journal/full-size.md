@@ -1,7 +1,7 @@
 # 250 processes on one machine
 
-**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. Three tries
-failed; the fourth is what ships, and its figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
+**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. It was
+**not reached** in four tries. The last carries ten times what the third did with the same warm-up, and its figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
 machine, three for each row, taken in turn.
 
 ## First try: the harness fell over
@@ -88,6 +88,12 @@ is 4.6 of the stores' share, and the largest single cost; its profile is flat.
 
 **Wrong guesses.** That system calls and context switches were the cost: the kernel had 17%. That C1 was the right compiler for quiet nodes: once a third of them
 do the work, C2 repays itself within the warm-up.
+
+**The models promised more than the machine gave.** The model held 62,000/s at a p99 of 35 ms with a quarter of its cores idle, and a half-size one on 16 cores
+was back within 2 s of the stall. At full size one run in three was clean before the stall, and none recovered in time. A clean run's nodes use 21 cores. In the
+overloaded trial runs, all threads together never used more than 28 of the 32 cores and mostly 26, where the model's reached 22.5 of 24. So 32 cores gave
+about 1.17 times what 24 did, for 1.3 times the load. Whether the rest was idle, or lost to the kernel or to shared hardware threads, was not measured, and is the first
+thing to find out. After that: the apply thread, and teams of two.
 
 ## The same load on `compact`
 

@@ -42,6 +42,8 @@ about 3 CPU-seconds. So on one machine the peak is not spread evenly: 40 of the 
 rest are linked spares. Each 10,000 calls a second in a lane open another post, with a team of its own, until all are at work. Lanes of up to three
 nodes, as in `small` and `compact`, work as they did. The even layout is the commit "Work long lanes in shifts, lend catalogs, and let idle links rest".
 
+Even so the peak fails on one machine ([full-size.md](full-size.md)).
+
 The price: a node that freezes on duty catches a shift's calls, not a twelfth of them, before it is noticed; and a spare is cold when it is called in.
 
 ## What had to change with it

@@ -1,0 +1,30 @@
+# A search for capacity that one hiccup cannot halve
+
+**Problem.** Two measurements on one machine differed by up to 58%, and every rate in a drill is a share of that figure. The trials' logs showed why.
+From about half of the rate that `small` can carry, a 10 s trial is a lottery: one pause of 100 ms breaks its p99. The search stepped down after each
+miss by 7%, then 10%, 14%, 17% and 20%, and never went up again. Five unlucky trials turned 69,800 a second into 33,800.
+
+| Option | What came of it |
+|---|---|
+| Steps of 4%, and a trial ends as soon as it is lost | Kept. A miss mostly shows within 3 s, which pays for the extra trials. |
+| Start those steps from a bracket of 1 s trials that were held | Built, in "Step down gently in the search for capacity", and worse than before: 30,900 and 30,100 against 34,500 and 46,200. Two slow short trials capped the search, and it had warmed the nodes at half of their limit. |
+| **Start from where requests begin to be refused** | Kept. One hiccup hardly moves that rate. |
+| Report the rate at which half of many trials are held | Steadier, but several times slower, and not a rate that any one trial held. Not built. |
+
+`./tallowpay capacity --topology small`, the old search and the new in turn on the same build and the same 8 cores of a 32-core AMD EPYC, whose other
+cores and disk were busy:
+
+| Pair | Old, a second | Search took | New, a second | Search took |
+|---|--:|--:|--:|--:|
+| 1 | 37,100 | 134 s | 43,400 | 107 s |
+| 2 | 7,100 | 113 s | 600 | 197 s |
+| 3 | 40,600 | 135 s | 39,900 | 133 s |
+
+On an earlier build the new search gave 48,600 and 43,800.
+
+In the second pair, pauses of 100 to 400 ms came at every rate, down to a few thousand a second. Their cause was not traced. Both searches reported what
+the machine then held, and no search can make that repeatable. Leaving that pair out, the new one is no lower and no slower, and its two pairs of runs
+lie 8% and 10% apart. But the old one's lay 9% apart here, so these runs are too few to show that it is steadier. What `CapacitySearchTest` shows is that
+four unlucky trials now cost 15%, where they cost 40%.
+
+More trials near the limit also give luck more chances, so the figure leans high. A drill at 85% of it is the harder for that.

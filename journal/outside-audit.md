@@ -63,6 +63,7 @@ The longer reach found no wrong answer either. It found these:
 | A close that met a frozen gateway was booked behind the backlog. | A hint of 19 s |
 | A thawed gateway left its backlog unanswered for 300 ms. | Refusal p99 469 ms; 117 ms once that was mended |
 | A gateway that started while all pricing was down took connections and held their requests. | Refusal p99 1,017 ms; then 14 ms |
+| With TLS, a gateway stood still for 200 to 500 ms at a time after a thaw or a restart. The suspect was the handshakes of HTTP/1.1 callers who reconnect. | Refusal p99 of 144 to 365 ms in five of nine rounds on three machines. With handshakes limited in each turn: 101 to 202 ms in three. One run each. |
 
 ## Wrong guesses
 

@@ -42,6 +42,10 @@ give up. It had not tried the obvious thing: retry at a uniformly random moment 
 over 30 s adds 13%. That is `netflix-spread`, and on both comparison scenarios it finishes as many checkouts as we do.
 What appointments add is that the bound does not depend on the stall being short, and that a short stall costs a short wait.
 
+At a measured 85% it does better than tie. We hoped that it would tip over there, since it adds 15% without looking. It lost at most 2 checkouts in twelve runs, and passed the bound in one of them and in one more
+trial. We lost none on two machines and over half on a third, where we were shedding before the stall. Measured capacity is the rate with p99 at 50 ms, and a cluster that tolerates a longer queue carries a good
+deal more. Two ideas were not tried: a longer queue target for booked retries, and keeping the book for callers who met a stall rather than those shed for load.
+
 ## Mistakes that flattered us
 
 - **The checker marked naive's right answers wrong.** When an inner tier resends an attempt, the answer is a replay of

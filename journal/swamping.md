@@ -40,7 +40,7 @@ the gate itself (`Gate.turnAway`).
 ## 4. The store aged
 
 The first full run held a p99 of 69 ms throughout, but goodput sank from 39,000 to between 17,000 and 29,000. After 17 million checkouts each of the 100,000 shoppers had 175 keys, their
-64-byte filters passed a quarter of new keys on to RocksDB, and those searches were 44% of the cost of applying. Capacity is measured on an empty store.
+64-byte filters passed a quarter of new keys on to RocksDB, and those searches were 44% of the cost of applying. Capacity is measured on an empty store. Other virtual machines on the same hosts grew busy during that run, which may be part of the fall.
 
 `bench/state checkout 6000000 25000`, all four at once, at about 230 keys an owner, and over the whole run:
 
@@ -52,3 +52,16 @@ The first full run held a p99 of 69 ms throughout, but goodput sank from 39,000 
 | Both | 13.6 | 4.9 | 23.0 |
 
 The further filters (commit "Give an owner with many keys finer key filters") make every flush write larger heads, and a mistake in them would charge twice, so they were taken out.
+
+## The four full runs
+
+| Build | Capacity | Goodput | Last minute | p99 | Memory growth |
+|---|--:|--:|--:|--:|--:|
+| Targets cut to 40%, the store as it was | 37,400 | **84%** | **76%** | 69 | 8.0% |
+| Targets halved, the further filters | 29,500 | 122% | 139% | 86 | **11.8%** |
+| Targets halved, larger filter blocks; seed 2 | 37,400 | 105% | **87%** | 79 | 9.2% |
+| The same, seed 3 | 37,400 | 106% | 105% | 78 | 9.3% |
+
+Only the last passed. An earlier one was stopped after 150 s, at a p99 of 180 ms, because the rule had not fired.
+
+Still open: a cold cluster at about 110% of capacity can be taken for swamped just after its warm-up. In two pairs of runs that cost 13% and 28% of its goodput.

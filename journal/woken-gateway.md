@@ -53,8 +53,15 @@ Devices with a connection each would be ten times worse.
   when it reads it. The first version of that let new requests overtake the reply to a PING, so the gateway took 9,000 fresh ones for backlog.
 - Requests that the generator had queued behind a hanging dial showed up as slow refusals at the end of a delay (160 ms, then 68).
 
+## The final build
+
+The matrix's twelve gateway cases at 31,600 a second, once each: refusal p99 was 60 and 91 ms after freezes of 4 and 10 s, 21 and 18 under a CPU quota, and at most 86 for faults on the link.
+`silent-gateway` and `all-gateways-silent` passed on three seeds, at 55 to 61 ms. At 38,000 a second, another machine had 186 and 164 ms after `drop`, which was not traced.
+
 ## What is left
 
+- Twice, `hold` took 11 and 14 s to recover when it came 15 s after a 10 s `delay`. The tier behind was held flat at 70 to 85% of the organic rate while it had room, so the hold on surges
+  seems to have learned too low a usual rate. Requests that are cancelled, reset or refused unread never reach it.
 - Connections that were open before the pause are read in the kernel's order, not newest first.
 - Over HTTP/1.1 a cut link cannot be told from a quiet one, so its backlog is refused in full.
 - Nothing protects a gateway that is sent more than it can refuse unread.

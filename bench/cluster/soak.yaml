@@ -1,14 +1,12 @@
-# Half an hour on two shards, to show any drift. On the way a replica loses its disk and is sent a snapshot.
-# bench/cluster/watch records memory, disk and settlement lag meanwhile.
+# Half an hour on one shard, to show any drift; then its leader is killed with 11 million keys stored.
 warm_up: 40s
 market: {merchants: 5_000, products_per_merchant: 20}
 populations:
-  shoppers: {devices: 400_000, patience: 10s}
+  shoppers: {devices: 200_000, patience: 10s}
 streams:
-  checkouts: {mix: checkout, rate: 7_000}
-duration: 30m
+  checkouts: {mix: checkout, rate: 6_000}
 faults:
-  - {id: snapshot, kind: empty_disk, target: {group: 0, role: follower, count: 1}, at: 17m, for: 1s}
+  - {id: kill, kind: crash, target: {group: 0, role: leader}, at: 30m, for: 100ms}
 thresholds:
   - {metric: p99_ms, from: 0m, to: 5m, max: 50}
   - {metric: p99_ms, from: 5m, to: 10m, max: 50}

@@ -41,7 +41,7 @@ already refusing. The warm-up is now 30 s.
 
 ## Passes of the matrix
 
-Cases of 112 in which each promise held, on the same nine machines. [The fault matrix](../docs/fault-matrix.md) shows the later pass.
+Cases of 112 in which each promise held, on the same nine machines. Both are of release 0.1.0.
 
 | | `7a67e55` | `888c953` |
 |---|--:|--:|
@@ -56,6 +56,20 @@ Cases of 112 in which each promise held, on the same nine machines. [The fault m
 
 The later build did worse. Capacity was measured anew and came out higher, so it also ran at more load; one pass of each cannot tell that from a regression.
 Chaos seeds 3, 13 and 14 and the 4 s crash of the gateways broke `amplification` in both, so those are unlikely to be noise.
+
+Two passes of release 0.2.0, with the 15 s warm-up, a stricter checker and other machines:
+
+| | `ab8b625` | `67ae3f7` |
+|---|--:|--:|
+| Checkouts a second | 33,000-56,000 | 22,000-48,000 |
+| `amplification` | 111 | 112 |
+| Drills that failed `warm_checkouts`, of 9 | 1 | 6 |
+| Drills that broke `no_expired_work`, of 9 | 2, traced to the checker's timing of links | 0 |
+| Cases with the verdict `pass` | 66 | 37 |
+| All five promises | not counted | 107 |
+
+The first pass showed that the [store slows as it fills](key-search.md). Why the second was so much worse before its first fault is not known. Between them each tier's compiler got a quarter of the CPUs
+of its own, among other changes, and the machines had become slower and less steady. It is the first thing to look at next.
 
 ## The warm-ups were put back
 

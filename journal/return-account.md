@@ -86,3 +86,8 @@ with marked callers alone it is lifted 3 s after a long silence. That gives 89%.
 - A delay on the callers' link that lasts over 20 s ends unwatched: 1.31x behind the gateway for 200 ms of delay.
 - Under four calls a second at each gateway, the floor for lone callers passes the bound: 1.22x at three.
 - Beyond eight gateways a hold sees one row. With eight of nine gateways refusing connections during a brownout, the last one booked for all of them (1.27x).
+
+## A hold lasts at least as long as the silence
+
+At first the hold ended as soon as the shortfall was made up. At four times the usual rate that took a third of the silence, and the test that demands a hold as long as the
+silence was changed to twice the rate to fit. That was the wrong way round. The test is back, and a hold is now not reviewed before that time, up to 10 s. The drills' figures were measured before this.

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * Bounds what is passed on while requests that no server saw may still come, as late copies or as unmarked retries.
  * Nothing tells those from new requests. But they began with a silence, and there can be no more of them than have been
  * missing since. Until that shortfall is made up, all that is passed on, retries included, is held just under the bound
- * for the usual rate. So honest growth is held back by the shortfall at most, and not at all without a silence.
+ * for the usual rate. So honest growth is held back only after a silence, for its length or by its shortfall.
  *
  * <p>Servers that callers move between exchange {@link Report}s. They then hold their total, and divide it by demand,
  * so that failing over is free and failing over twice is not. Not thread-safe.
@@ -26,6 +26,9 @@ public final class SurgeHold {
 
     /** Callers are assumed to give up on a request after this long. */
     private static final long LONGEST_LATE_NANOS = Duration.ofSeconds(20).toNanos();
+
+    /** Whatever comes, a hold lasts as long as the silence did, up to this: a caller may return more than once. */
+    private static final long LONGEST_FIRM_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** After a longer silence the old rate says nothing about the new one. */
     private static final long LONGEST_SILENCE_NANOS = Duration.ofMinutes(2).toNanos();
@@ -267,7 +270,7 @@ public final class SurgeHold {
             mayBePause = false;
         }
         holdUntil = now + LONGEST_LATE_NANOS;
-        reviewAt = now + WINDOW_NANOS;
+        reviewAt = now + Math.max(WINDOW_NANOS, Math.min(silenceNanos, LONGEST_FIRM_NANOS));
         // A brief silence may begin a delay, whose end can come at any time. After a long one, late copies come at
         // once.
         doubtFor(brief ? LONGEST_LATE_NANOS : STEADY_NANOS, now);

@@ -19,6 +19,14 @@ class SurgeHoldTest {
     }
 
     @Test
+    void afterAGapTrafficIsHeldAtItsOldRateForAsLongAsTheGap() {
+        run(t -> t < 10 ? 1000 : 4000, () -> arriveUnlessWithin(9.99, 13.99));
+        assertThat(passed[14]).isBetween(950, 1100);
+        assertThat(passed[17]).isBetween(950, 1100);
+        assertThat(passed[19]).isGreaterThan(3800);
+    }
+
+    @Test
     void afterAGapTrafficIsHeldNearItsOldRateUntilTheShortfallIsMadeUp() {
         run(t -> t < 10 ? 1000 : 2000, () -> arriveUnlessWithin(9.99, 13.99));
         assertThat(passed[14]).isBetween(950, 1100);

@@ -218,13 +218,11 @@ final class Lane {
     }
 
     /**
-     * Turns a uniform fraction into a gateway. Each lane of each machine covers its own stretch of the list, so all are
+     * Turns a uniform fraction into a gateway. Each lane covers its own stretch of the list, so all are
      * equally likely over all devices, while a lane's requests fill a few connections instead of dripping into all.
      */
     int homeGateway(double fraction) {
-        double place = (world.part() + (index + fraction) / world.lanes())
-                / world.settings().parts();
-        return Math.min((int) (place * gateways()), gateways() - 1);
+        return Math.min((int) ((index + fraction) * gateways() / world.lanes()), gateways() - 1);
     }
 
     /** Each request carries the token of its own caller, signed afresh so that none need be kept. */

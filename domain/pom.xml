@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallowpay</groupId>
     <artifactId>tallowpay</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tallowpay-domain</artifactId>
   <description>The messages that the gateway, pricing and ledger tiers exchange.</description>

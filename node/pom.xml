@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallowpay</groupId>
     <artifactId>tallowpay</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tallowpay-node</artifactId>
   <description>One process of a cluster: configuration, start-up and the admin port.</description>

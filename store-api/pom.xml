@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallowpay</groupId>
     <artifactId>tallowpay</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tallowpay-store-api</artifactId>
   <description>What callers send to the store, and where each owner lives.</description>

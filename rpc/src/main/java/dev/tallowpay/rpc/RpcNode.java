@@ -2,19 +2,12 @@ package dev.tallowpay.rpc;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Node} on real sockets. */
 public final class RpcNode implements Node, AutoCloseable {
-    private static final Duration STAFFING_PERIOD = Duration.ofMillis(500);
-
     private final RpcSettings settings;
     private final Policy policy;
     private final WorkObserver observer;
@@ -87,7 +80,7 @@ public final class RpcNode implements Node, AutoCloseable {
 
     @Override
     public Service dependency(Tier tier) {
-        return dependencies.computeIfAbsent(tier, Dependency::new);
+        return dependencies.computeIfAbsent(tier, _ -> new Dependency(this, tier, links, policy, callMetrics));
     }
 
     @Override
@@ -119,61 +112,6 @@ public final class RpcNode implements Node, AutoCloseable {
     @Override
     public void close() {
         loop.stop();
-    }
-
-    /** One guarded route for each flow and shard, made when first used. */
-    private final class Dependency implements Service {
-        private final Tier tier;
-        private final @Nullable Service[][] routes = new Service[Flow.values().length][roster().shards()];
-        private final @Nullable Service[][] guards = new Service[Flow.values().length][roster().shards()];
-
-        private final List<Lane> inShifts = new ArrayList<>();
-        private long calls;
-        private long countedSince = loop.nanos();
-
-        Dependency(Tier tier) {
-            this.tier = tier;
-        }
-
-        @Override
-        public void call(Call call, Consumer<Reply> done) {
-            Flow flow = call.context().flow();
-            Service route = routes[flow.ordinal()][call.shard()];
-            if (route == null) {
-                var wire = new Route(loop, links, lane(call.shard()), policy.heedsSilence(), observer);
-                Service guarded = policy.outbound(RpcNode.this, tier, flow, call.shard(), wire);
-                guards[flow.ordinal()][call.shard()] = guarded;
-                route = callMetrics.countMade(tier, flow, guarded);
-                routes[flow.ordinal()][call.shard()] = route;
-            }
-            calls++;
-            route.call(call, done);
-        }
-
-        @Override
-        public @Nullable Reply turnAway(Flow flow, int shard) {
-            Service guarded = guards[flow.ordinal()][shard];
-            return guarded == null ? null : guarded.turnAway(flow, shard);
-        }
-
-        private Lane lane(int shard) {
-            Lane lane = Lane.of(roster(), self(), tier, shard);
-            if (lane.worksInShifts()) {
-                if (inShifts.isEmpty()) {
-                    loop.every(STAFFING_PERIOD, this::staff);
-                }
-                inShifts.add(lane);
-            }
-            return lane;
-        }
-
-        private void staff() {
-            long now = loop.nanos();
-            double callsPerS = calls * 1e9 / (now - countedSince);
-            inShifts.forEach(lane -> lane.carry(callsPerS));
-            calls = 0;
-            countedSince = now;
-        }
     }
 
     private final class LinkMessenger implements Messenger {

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
-import io.netty.channel.EventLoop;
+import dev.tallowpay.rpc.sim.VirtualLoop;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,10 +17,10 @@ class SidingTest {
     private static final long MS = 1_000_000;
     private static final Deadline LATER = new Deadline(2_000 * MS);
 
-    private final Queue<Runnable> timers = new ArrayDeque<>();
+    private final VirtualTime time = new VirtualTime();
+    private final VirtualLoop loop = new VirtualLoop(time);
     private final List<Integer> started = new ArrayList<>();
-    private final Siding siding = new Siding(new Timers());
-    private long now;
+    private final Siding siding = new Siding(loop);
 
     @Test
     void callsThatAreAllEquallyLateAreNoBunch() {
@@ -89,11 +88,8 @@ class SidingTest {
 
     private void arriveFor(int millis, int perMilli) {
         for (int ms = 1; ms <= millis; ms++) {
-            now += MS;
             IntStream.range(0, perMilli).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
-            if (ms % 20 == 0 && !timers.isEmpty()) {
-                timers.remove().run();
-            }
+            time.pass(Duration.ofMillis(1));
         }
     }
 
@@ -112,10 +108,7 @@ class SidingTest {
         long held = IntStream.range(0, 10_000)
                 .filter(call -> siding.hold(LATER, () -> started.add(call)))
                 .count();
-        now += 1_000 * MS;
-        while (!timers.isEmpty()) {
-            timers.remove().run();
-        }
+        time.runUntil(time::idle);
 
         assertThat(held).isEqualTo(8_192).isEqualTo(started.size());
         assertThat(siding.occupied()).isFalse();
@@ -124,48 +117,12 @@ class SidingTest {
     @Test
     void callsThatHaveExpiredLeaveAtOnceAndGiveTheRoomBackToRetries() {
         IntStream.range(0, 5_000).forEach(call -> siding.hold(LATER, () -> started.add(call)));
-        now = LATER.nanos();
+        loop.freeze();
+        time.runUntil(LATER.nanos());
 
-        timers.remove().run();
+        loop.thaw();
 
         assertThat(started).hasSize(5_000);
         assertThat(siding.occupied()).isFalse();
-    }
-
-    private final class Timers implements Loop {
-        @Override
-        public void after(Duration delay, Runnable task) {
-            timers.add(task);
-        }
-
-        @Override
-        public long nanos() {
-            return now;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            throw new AssertionError();
-        }
-
-        @Override
-        public void every(Duration period, Runnable task) {
-            throw new AssertionError();
-        }
-
-        @Override
-        public void atEndOfTurn(Runnable action) {
-            throw new AssertionError();
-        }
-
-        @Override
-        public long previousPoll() {
-            throw new AssertionError();
-        }
-
-        @Override
-        public EventLoop netty() {
-            throw new AssertionError();
-        }
     }
 }

@@ -39,9 +39,9 @@ class CatalogTest extends Shop {
         teaPrice();
         world.shardOf(merchant).freeze();
         for (int i = 0; i < 200; i++) {
-            long before = world.time.millis();
+            long before = world.time.elapsedMillis();
             assertThat(teaPrice()).isEqualTo(100);
-            assertThat(world.time.millis() - before).isLessThan(10);
+            assertThat(world.time.elapsedMillis() - before).isLessThan(10);
             world.time.pass(Duration.ofMillis(100));
         }
         assertThat(world.ask(buyTea("k", 1, 100)).hasReceipt()).isTrue();

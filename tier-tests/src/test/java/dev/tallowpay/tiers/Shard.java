@@ -2,6 +2,7 @@ package dev.tallowpay.tiers;
 
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -16,10 +17,11 @@ import java.util.function.BiConsumer;
 final class Shard implements AutoCloseable {
     final Host host;
 
-    private final Time time;
+    private final VirtualTime time;
     private final StateMachine state;
 
-    Shard(Time time, Path folder, int shard, int shards, BiConsumer<Call, StoreRequest> served) throws IOException {
+    Shard(VirtualTime time, Path folder, int shard, int shards, BiConsumer<Call, StoreRequest> served)
+            throws IOException {
         this.time = time;
         state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
         host = new Host(time);
@@ -33,9 +35,9 @@ final class Shard implements AutoCloseable {
 
     private byte[] serve(byte[] request) {
         return StateMachine.isWrite(request)
-                ? state.apply(state.appliedIndex() + 1, 1, time.millis(), List.of(request), true)
+                ? state.apply(state.appliedIndex() + 1, 1, time.elapsedMillis(), List.of(request), true)
                         .getFirst()
-                : state.read(request, time.millis());
+                : state.read(request, time.elapsedMillis());
     }
 
     @Override

@@ -83,7 +83,7 @@ class StalenessTest {
                         .getPut();
                 Long old = current.put(put.getRow(), put.getNumber());
                 if (old != null) {
-                    replacedAt.put(old, world.time.millis());
+                    replacedAt.put(old, world.time.elapsedMillis());
                 }
             }
         };
@@ -100,7 +100,7 @@ class StalenessTest {
             if (i % 25 == 0) {
                 world.send(world.random.nextInt(3), change(merchant, sku), World.BUDGET, _ -> {});
             }
-            long sentAt = world.time.millis();
+            long sentAt = world.time.elapsedMillis();
             world.send(world.random.nextInt(3), Calls.quote(merchant, sku, 1), World.BUDGET, reply -> {
                 if (reply instanceof Reply.Answer) {
                     long price = World.answer(reply).getQuote().getTotal();

@@ -16,6 +16,7 @@ import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -43,7 +44,7 @@ final class World implements AutoCloseable {
 
     record Member(Host host, Role role) {}
 
-    final Time time = new Time();
+    final VirtualTime time = new VirtualTime(Duration.ofSeconds(-3).toNanos());
     final Random random;
     final Network network;
     final Placement placement;

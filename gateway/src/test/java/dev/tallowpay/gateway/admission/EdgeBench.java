@@ -18,15 +18,14 @@ import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.WorkObserver;
-import io.netty.channel.EventLoop;
+import dev.tallowpay.rpc.sim.VirtualLoop;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -35,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** Real edges in virtual time. Unless it is replaced, their pricing tier refuses everything while it is down. */
 final class EdgeBench {
     static final long SECOND = 1_000_000_000L;
-
-    private record Event(long at, long order, Runnable action) {}
 
     /** Calls that reached the pricing tier while it was up, in each tenth of a second. */
     final int[] forwarded = new int[1200];
@@ -48,13 +45,10 @@ final class EdgeBench {
         done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));
     };
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+    private final VirtualTime time = new VirtualTime();
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
     private final Roster roster;
-    private long now;
-    private long order;
 
     EdgeBench(int count) {
         this(count, 1);
@@ -89,8 +83,8 @@ final class EdgeBench {
                                 intention,
                                 intention,
                                 1,
-                                now,
-                                new Deadline(now + 2 * SECOND),
+                                nanos(),
+                                new Deadline(nanos() + 2 * SECOND),
                                 number,
                                 patienceNanos,
                                 ticket),
@@ -120,8 +114,8 @@ final class EdgeBench {
                                 intention,
                                 intention,
                                 1,
-                                now,
-                                new Deadline(now + 2 * SECOND),
+                                nanos(),
+                                new Deadline(nanos() + 2 * SECOND),
                                 0,
                                 0,
                                 null),
@@ -133,14 +127,11 @@ final class EdgeBench {
     }
 
     void pause(int index) {
-        gateways.get(index).paused = true;
+        gateways.get(index).freeze();
     }
 
     void resume(int index) {
-        Gateway gateway = gateways.get(index);
-        gateway.paused = false;
-        gateway.overdue.forEach(Runnable::run);
-        gateway.overdue.clear();
+        gateways.get(index).thaw();
     }
 
     /** Replaces a gateway by a new process, which finds what the old one saved. */
@@ -155,29 +146,22 @@ final class EdgeBench {
     }
 
     void runUntil(long nanos) {
-        for (Event next = events.peek(); next != null && next.at <= nanos; next = events.peek()) {
-            events.remove();
-            now = next.at;
-            next.action.run();
-        }
-        now = nanos;
+        time.runUntil(nanos);
     }
 
     long nanos() {
-        return now;
+        return time.nanos();
     }
 
     void after(Duration delay, Runnable task) {
-        at(now + delay.toNanos(), task);
+        time.after(delay, task);
     }
 
     void at(long nanos, Runnable task) {
-        events.add(new Event(Math.max(now, nanos), order++, task));
+        time.at(nanos, task);
     }
 
-    private final class Gateway implements Node, Loop, Messenger, RateMemory {
-        private final List<Runnable> overdue = new ArrayList<>();
-        private boolean paused;
+    private final class Gateway extends VirtualLoop implements Node, Messenger, RateMemory {
         private double savedRate;
         private long savedAt;
         private final Peer self;
@@ -185,6 +169,7 @@ final class EdgeBench {
         private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
 
         Gateway(Peer self) {
+            super(time);
             this.self = self;
         }
 
@@ -192,63 +177,17 @@ final class EdgeBench {
             return new CoordinatedEdge(this, RetryBudget.MAX_SHARE, this);
         }
 
-        void run(Runnable task) {
-            if (paused) {
-                overdue.add(task);
-            } else {
-                task.run();
-            }
-        }
-
-        @Override
-        public long nanos() {
-            return now;
-        }
-
-        @Override
-        public void after(Duration delay, Runnable task) {
-            at(now + delay.toNanos(), () -> run(task));
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            after(Duration.ZERO, task);
-        }
-
-        @Override
-        public void atEndOfTurn(Runnable action) {
-            execute(action);
-        }
-
-        @Override
-        public long previousPoll() {
-            return now;
-        }
-
-        @Override
-        public void every(Duration period, Runnable task) {
-            after(period, () -> {
-                task.run();
-                every(period, task);
-            });
-        }
-
-        @Override
-        public EventLoop netty() {
-            throw new UnsupportedOperationException();
-        }
-
         @Override
         public void recall(BiConsumer<Double, Duration> found) {
             if (savedRate > 0) {
-                found.accept(savedRate, Duration.ofNanos(now - savedAt));
+                found.accept(savedRate, Duration.ofNanos(nanos() - savedAt));
             }
         }
 
         @Override
         public void save(double perSecond) {
             savedRate = perSecond;
-            savedAt = now;
+            savedAt = nanos();
         }
 
         @Override

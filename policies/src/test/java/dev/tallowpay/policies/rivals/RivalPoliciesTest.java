@@ -12,6 +12,8 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.sim.VirtualLoop;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,8 @@ class RivalPoliciesTest {
     private static final Reply ANSWER = new Reply.Answer(new byte[0]);
     private static final Reply REFUSED = new Reply.Refused(Cause.UNAVAILABLE);
 
-    private final ManualLoop loop = new ManualLoop();
+    private final VirtualTime time = new VirtualTime();
+    private final VirtualLoop loop = new VirtualLoop(time);
     private final List<Call> sent = new ArrayList<>();
     private final List<Consumer<Reply>> waiting = new ArrayList<>();
     private final List<Reply> replies = new ArrayList<>();
@@ -40,7 +43,7 @@ class RivalPoliciesTest {
     void naiveTurnsOneAttemptIntoNineAtASilentLedger() {
         Service pricing = route(new NaivePolicy(), Tier.PRICING, wire);
         call(route(new NaivePolicy(), Tier.GATEWAY, pricing), 1);
-        loop.advance(Duration.ofSeconds(10));
+        time.pass(Duration.ofSeconds(10));
 
         assertThat(sent).hasSize(9);
         assertThat(replies).singleElement().isInstanceOf(Reply.Unknown.class);
@@ -61,9 +64,9 @@ class RivalPoliciesTest {
     @Test
     void naiveDoesNotCallAnAttemptRefusedWhileOneOfItsTriesIsInDoubt() {
         call(route(new NaivePolicy(), Tier.GATEWAY, wire), 1);
-        loop.advance(Duration.ofMillis(1_200));
+        time.pass(Duration.ofMillis(1_200));
         waiting.get(1).accept(REFUSED);
-        loop.advance(NaivePolicy.BACKOFF);
+        time.pass(NaivePolicy.BACKOFF);
         waiting.get(2).accept(REFUSED);
         waiting.get(0).accept(ANSWER);
 
@@ -77,7 +80,7 @@ class RivalPoliciesTest {
         assertThat(replies).containsExactly(new Reply.Refused(Cause.OVERLOADED));
 
         for (int round = 0; round < 4; round++) {
-            loop.advance(Duration.ofSeconds(2));
+            time.pass(Duration.ofSeconds(2));
             call(route, 25);
         }
         assertThat(sent).hasSize(100);

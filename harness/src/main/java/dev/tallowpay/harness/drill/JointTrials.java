@@ -49,7 +49,7 @@ final class JointTrials implements CapacitySearch.Trials {
     public Trial run(double perSecond, Duration length, boolean untilLost) throws IOException, InterruptedException {
         others.setOffTogether("ready" + trials.size());
         double[] before = resources.sample().cpuS();
-        Trial own = generator == null ? Trial.NONE : generator.trial(perSecond, length, untilLost);
+        Trial own = generator == null ? Trial.NONE : generator.trials().run(perSecond, length, untilLost);
         Trial trial = pool(own);
         double[] after = resources.sample().cpuS();
 
@@ -60,7 +60,7 @@ final class JointTrials implements CapacitySearch.Trials {
                         .toArray());
         double[] counts = sum(
                 "counts",
-                generator == null ? 0 : (double) generator.progress().organic(),
+                generator == null ? 0 : (double) generator.trials().lastRequests(),
                 Runtime.getRuntime().availableProcessors());
         for (Tier tier : Tier.values()) {
             cpuUsByTier.put(tier.label(), cpuS[tier.ordinal()] * 1e6 / Math.max(1, counts[0]));

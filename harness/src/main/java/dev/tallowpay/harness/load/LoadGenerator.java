@@ -12,18 +12,14 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongToDoubleFunction;
-import java.util.function.ToDoubleFunction;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plays one machine's share of a workload against a cluster and records all that happens.
  *
- * <p>Call {@link #preload}, then any number of {@link #trial}s, then {@link #run}, then {@link #audit}.
+ * <p>Call {@link #preload}, then any number of {@link #trials}, then {@link #run}, then {@link #audit}.
  * Each blocks until it is done.
  */
 public final class LoadGenerator implements AutoCloseable {
@@ -39,23 +35,12 @@ public final class LoadGenerator implements AutoCloseable {
     public record Settings(
             Part part, int parts, HarnessClock clock, RetryRule.@Nullable Factory comparison, Consumer<String> notes) {}
 
-    /** A trial takes this much longer than its duration: it climbs to its rate and holds it before it measures. */
-    public static final Duration TRIAL_LEAD_IN = Duration.ofSeconds(2);
-
     private static final int CORES_PER_LANE = 4;
     private static final int MAX_LANES = 8;
-    private static final double TRIAL_LAG_LIMIT_MS = 20;
-
-    /**
-     * Fills the gaps between trials. A gateway takes a silence for an outage, after which it holds
-     * traffic near its former rate for 20 s, and a higher trial would then measure that hold.
-     */
-    private static final double TRICKLE_PER_GATEWAY_PER_S = 100;
 
     private final World world;
     private final Lanes lanes;
-    private int offers;
-    private @Nullable Session trickle;
+    private final TrialLoad trials;
     private Played played;
     private volatile Progress progress = Progress.none();
     private boolean closed;
@@ -66,6 +51,7 @@ public final class LoadGenerator implements AutoCloseable {
     private LoadGenerator(World world) throws IOException {
         this.world = world;
         lanes = new Lanes(world);
+        trials = new TrialLoad(world, lanes);
         played = new Played(world.origin(), 0, 0, 0, 0, new Lag(0, 0));
     }
 
@@ -80,7 +66,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Takes now the memory that the workload's highest rate will need. */
     public void reserveMemory() {
         double peak = world.workload().streams().stream()
-                .mapToDouble(stream -> weight(stream, Rate::peakPerSecond))
+                .mapToDouble(stream -> stream.weight(Rate::peakPerSecond))
                 .sum();
         HeapWarmer.warmFor(peak / world.settings().parts());
     }
@@ -100,90 +86,8 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    /**
-     * Offers the workload's streams as Poisson arrivals, scaled together to the given rate, without
-     * retries. It is recorded and audited like all traffic, but is no part of the run's figures.
-     *
-     * @param perSecond over all machines; the result is of this machine's share
-     * @param untilLost whether to stop as soon as the trial can no longer be held
-     */
-    public Trial trial(double perSecond, Duration duration, boolean untilLost)
-            throws IOException, InterruptedException {
-        Require.positive("a trial", duration);
-        long from = System.nanoTime();
-        long start = from + TRIAL_LEAD_IN.toNanos();
-        long end = start + duration.toNanos();
-        double tricklePerS =
-                TRICKLE_PER_GATEWAY_PER_S * world.target().gateways().size();
-        LongToDoubleFunction climb = climb(from, start);
-        LongToDoubleFunction volume = at -> Math.max(Math.min(1, tricklePerS / perSecond), climb.applyAsDouble(at));
-        if (trickle != null) {
-            trickle.stop();
-        }
-        Session session = offer(perSecond, new Span(from, Long.MAX_VALUE, start, volume), end);
-        double requests =
-                perSecond * seconds(duration.toNanos()) / world.settings().parts();
-        boolean lost;
-        do {
-            Thread.sleep(Session.POLL_MILLIS);
-            lost = untilLost
-                    && Trial.isLost(
-                            requests, session.sum(spell -> spell.badInSpan), session.sum(spell -> spell.slowInSpan));
-        } while (!lost && System.nanoTime() < end);
-        double seconds = seconds(Math.min(end, System.nanoTime()) - start);
-        session.stop();
-        long stopped = System.nanoTime();
-        trickle = offer(tricklePerS, new Span(stopped, Long.MAX_VALUE, stopped, _ -> 1), stopped);
-        session.drain();
-        progress = session.progress();
-
-        long offered = session.sum(spell -> spell.organicInSpan);
-        Histogram latency = session.merged(spell -> spell.latencyMicros);
-        return new Trial(
-                offered / seconds,
-                latency.getTotalCount() / seconds,
-                (double) latency.getTotalCount() / Math.max(1, offered),
-                latency.getValueAtPercentile(50) / 1e3,
-                latency.getValueAtPercentile(99) / 1e3,
-                lag(session).percentile99Ms() > TRIAL_LAG_LIMIT_MS);
-    }
-
-    private Session offer(double perSecond, Span span, long measuredUntil) throws IOException, InterruptedException {
-        Session session = new Session(lanes, false, span.zero(), measuredUntil);
-        List<Stream> streams = world.workload().streams();
-        double weights = streams.stream()
-                .mapToDouble(stream -> weight(stream, Rate::firstPerSecond))
-                .sum();
-        offers++;
-        for (int i = 0; i < streams.size(); i++) {
-            Rate rate = Rate.steady(perSecond * weight(streams.get(i), Rate::firstPerSecond) / weights);
-            session.play(i, new Arrivals.Poisson(rate), span, 1 + offers);
-        }
-        return session;
-    }
-
-    private void endTrials() throws IOException, InterruptedException {
-        if (trickle != null) {
-            trickle.stop();
-            trickle.drain();
-            trickle = null;
-        }
-    }
-
-    private static double weight(Stream stream, ToDoubleFunction<Rate> reading) {
-        return Math.max(
-                Double.MIN_NORMAL,
-                switch (stream.arrivals()) {
-                    case Arrivals.Poisson poisson -> reading.applyAsDouble(poisson.rate());
-                    case Arrivals.Bursty bursty -> reading.applyAsDouble(bursty.rate());
-                    case Arrivals.Aligned aligned -> reading.applyAsDouble(aligned.rate());
-                    case Arrivals.ClosedLoop loop -> loop.callers();
-                });
-    }
-
-    /** Climbs from nothing to full volume in the first three quarters of the time. */
-    private static LongToDoubleFunction climb(long from, long until) {
-        return at -> Math.min(1, (at - from + 1) / 0.75 / Math.max(1, until - from));
+    public TrialLoad trials() {
+        return trials;
     }
 
     /**
@@ -193,7 +97,7 @@ public final class LoadGenerator implements AutoCloseable {
      * @param holdOn keeps the load going past the workload's duration for as long as it is true
      */
     public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
-        endTrials();
+        trials.end();
         Workload workload = world.workload();
         long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
         long endAt = startAt + workload.duration().toNanos();
@@ -202,7 +106,7 @@ public final class LoadGenerator implements AutoCloseable {
         long from = System.nanoTime();
         for (int i = 0; i < workload.streams().size(); i++) {
             Arrivals arrivals = workload.streams().get(i).arrivals();
-            session.play(i, arrivals, new Span(from, startAt, startAt, climb(from, startAt)), 1);
+            session.play(i, arrivals, new Span(from, startAt, startAt, Span.climb(from, startAt)), 1);
             session.play(i, arrivals, new Span(startAt, Long.MAX_VALUE, startAt, _ -> 1), 0);
         }
         // One machine cannot see when another's retries have drained, so among several all wait out the patience.
@@ -218,7 +122,7 @@ public final class LoadGenerator implements AutoCloseable {
                 stoppedS,
                 seconds(loopCpuNanos() - cpuBefore),
                 session.sum(spell -> spell.attempts),
-                lag(session));
+                session.lag());
         session.drain();
     }
 
@@ -240,17 +144,12 @@ public final class LoadGenerator implements AutoCloseable {
         return lanes.sum(_ -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     }
 
-    private static Lag lag(Session session) throws IOException, InterruptedException {
-        Histogram lag = session.merged(spell -> spell.lagMicros);
-        return new Lag(lag.getValueAtPercentile(99) / 1e3, lag.getMaxValue() / 1e3);
-    }
-
     /**
      * Reads the final state through the public API into the history, and completes the record. A
      * cluster that does not answer is no error here: the record says so, and the run cannot pass.
      */
     public void audit() throws IOException, InterruptedException {
-        endTrials();
+        trials.end();
         String failure = "";
         try {
             FinalRead.run(lanes, world.settings());
@@ -297,7 +196,7 @@ public final class LoadGenerator implements AutoCloseable {
         return nanos / 1e9;
     }
 
-    /** Of the trial or run that is going on, or else the last one. May be called from any thread. */
+    /** Of the run so far. May be called from any thread. */
     public Progress progress() {
         return progress;
     }

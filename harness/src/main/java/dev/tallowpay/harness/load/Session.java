@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.load;
 
+import dev.tallowpay.harness.history.LoadLog.Lag;
 import dev.tallowpay.harness.load.Source.Span;
 import java.io.IOException;
 import java.util.List;
@@ -48,6 +49,11 @@ final class Session {
                 sum(spell -> spell.attempts),
                 sum(spell -> spell.answered),
                 merged(spell -> spell.allLatencyMicros));
+    }
+
+    Lag lag() throws IOException, InterruptedException {
+        Histogram lag = merged(spell -> spell.lagMicros);
+        return new Lag(lag.getValueAtPercentile(99) / 1e3, lag.getMaxValue() / 1e3);
     }
 
     void stop() throws IOException, InterruptedException {

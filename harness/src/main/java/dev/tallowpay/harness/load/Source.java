@@ -13,7 +13,12 @@ interface Source {
      * @param zero time zero of the stream's rate and of aligned periods
      * @param volume multiplies the rate; takes a moment
      */
-    record Span(long from, long until, long zero, LongToDoubleFunction volume) {}
+    record Span(long from, long until, long zero, LongToDoubleFunction volume) {
+        /** A volume that climbs from nothing to full in the first three quarters of the time. */
+        static LongToDoubleFunction climb(long from, long until) {
+            return at -> Math.min(1, (at - from + 1) / 0.75 / Math.max(1, until - from));
+        }
+    }
 
     static Source of(Arrivals arrivals, Callers callers, Span span, RandomGenerator random) {
         return switch (arrivals) {

@@ -16,6 +16,7 @@
     <module>adapters/micrometer</module>
     <module>adapters/servlet</module>
     <module>rpc</module>
+    <module>files</module>
     <module>raft</module>
     <module>store-api</module>
     <module>store</module>

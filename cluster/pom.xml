@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallowpay</groupId>
+      <artifactId>tallowpay-files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-node</artifactId>
       <version>${project.version}</version>
     </dependency>

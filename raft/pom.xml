@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.tallowpay</groupId>
+      <artifactId>tallowpay-files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

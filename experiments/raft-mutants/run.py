@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plants one bug at a time in the Raft core, and counts the simulation's seeds that catch it: run.py SEEDS [NAME...]
 
-Run `mvn -pl raft test-compile` first, and set JAVA_HOME to a JDK 25. The sources are not changed.
+Set JAVA_HOME to a JDK 25. The sources are not changed.
 """
 import os
 import subprocess
@@ -40,7 +40,8 @@ class Count {
 
 with tempfile.TemporaryDirectory() as scratch:
     jars = Path(scratch, "jars")
-    subprocess.run(["mvn", "-q", "-B", "dependency:build-classpath", f"-Dmdep.outputFile={jars}"], cwd=RAFT, check=True)
+    subprocess.run(["mvn", "-q", "-B", "-pl", "raft", "-am", "test-compile", "dependency:build-classpath",
+                    f"-Dmdep.outputFile={jars}"], cwd=RAFT.parent, check=True)
     built = f"{RAFT}/target/classes:{RAFT}/target/test-classes:{jars.read_text()}"
     for name in sys.argv[2:] or MUTANTS:
         file, right, wrong = MUTANTS[name]

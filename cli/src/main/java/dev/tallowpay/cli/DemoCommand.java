@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.Folders;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.DrillOptions;
 import dev.tallowpay.harness.history.Part;

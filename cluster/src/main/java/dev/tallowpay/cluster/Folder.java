@@ -2,6 +2,7 @@ package dev.tallowpay.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -158,20 +159,14 @@ record Folder(Path dir) {
             Path draft = Files.writeString(Files.createTempFile(parent, ".", ".draft"), text);
             Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
             if (durably) {
-                sync(draft);
+                Folders.sync(draft);
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             if (durably) {
-                sync(parent);
+                Folders.sync(parent);
             }
         } catch (IOException e) {
             throw new ClusterException("cannot write " + file, e);
-        }
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 

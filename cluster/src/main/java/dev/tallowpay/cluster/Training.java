@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.Main;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;

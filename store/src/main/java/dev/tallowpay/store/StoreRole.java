@@ -1,7 +1,7 @@
 package dev.tallowpay.store;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.FileLog;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Roster;

@@ -23,14 +23,15 @@ class ArchitectureTest {
     @CsvSource(textBlock = """
         client,  overload
         rpc,     overload
-        raft,    overload
-        store,   overload rpc raft
+        files,   files
+        raft,    overload files
+        store,   overload rpc files raft
         domain,  overload rpc store.api
         ledger,  overload rpc store.api domain
         pricing, overload rpc store.api domain
         gateway, overload rpc store.api domain
         node,    overload rpc store gateway pricing ledger
-        cluster, overload rpc store.api gateway.auth node
+        cluster, overload rpc files store.api gateway.auth node
         """)
     void modulesPointOneWay(String module, String allowed) {
         String[] packages = Stream.of((module + " " + allowed).split(" ", -1))

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
-import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,7 +97,7 @@ class StoreFaultTest {
             Slot c = stores.get(2);
             awaitRejoined(control);
             control.stop(List.of(b));
-            copy(control.dataDir(b), dir.resolve("backup"));
+            Folders.copy(control.dataDir(b), dir.resolve("backup"));
             control.start(List.of(b));
             awaitRejoined(control);
 
@@ -174,13 +174,5 @@ class StoreFaultTest {
                 .flatMap(node -> Stream.ofNullable(node.facts().get("role")))
                 .map(JsonNode::asText)
                 .toList();
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, to.resolve(from.relativize(path)));
-            }
-        }
     }
 }

@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.drill;
 
-import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.history.DrillLog;

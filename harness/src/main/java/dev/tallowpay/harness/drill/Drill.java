@@ -1,9 +1,9 @@
 package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.faults.PrivateNetwork;
 import dev.tallowpay.harness.history.Part;

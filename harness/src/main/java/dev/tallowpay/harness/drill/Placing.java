@@ -1,11 +1,11 @@
 package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;

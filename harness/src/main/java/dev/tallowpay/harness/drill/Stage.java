@@ -3,9 +3,9 @@ package dev.tallowpay.harness.drill;
 import static java.util.stream.Collectors.joining;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Launch;
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.faults.Shim;

@@ -1,7 +1,7 @@
 package dev.tallowpay.harness.faults;
 
-import dev.tallowpay.cluster.Folders;
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.faults.ShimControl.Field;
 import java.io.IOException;
 import java.nio.file.Files;

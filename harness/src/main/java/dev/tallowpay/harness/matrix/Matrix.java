@@ -3,7 +3,7 @@ package dev.tallowpay.harness.matrix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.cluster.ClusterException;
-import dev.tallowpay.cluster.Folders;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Drill;
 import dev.tallowpay.harness.drill.DrillOptions;

@@ -1,6 +1,7 @@
 package dev.tallowpay.raft.log;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Ballot;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Storage;

@@ -3,8 +3,8 @@ package dev.tallowpay.raft.snapshot;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.Disk;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallowpay.raft.snapshot;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Host;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.log.FileLog;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;

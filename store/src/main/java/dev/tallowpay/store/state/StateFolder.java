@@ -1,6 +1,6 @@
 package dev.tallowpay.store.state;
 
-import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

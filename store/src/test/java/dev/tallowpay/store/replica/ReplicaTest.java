@@ -5,7 +5,7 @@ import static dev.tallowpay.store.replica.TestShard.eventually;
 import static dev.tallowpay.store.replica.TestShard.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.raft.log.Folders;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.Ops;

@@ -1,10 +1,10 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.log.Disk;
-import dev.tallowpay.raft.log.Folders;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.CoordinatedPolicy;

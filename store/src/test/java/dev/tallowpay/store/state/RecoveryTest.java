@@ -10,6 +10,7 @@ import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
@@ -36,7 +37,7 @@ class RecoveryTest {
             assertThat(replica.state().durableIndex())
                     .as("buffers do not count")
                     .isEqualTo(3000);
-            Scratch.copy(root.resolve("live"), root.resolve("crashed"));
+            Folders.copy(root.resolve("live"), root.resolve("crashed"));
         }
         try (Replica crashed = open("crashed")) {
             assertThat(crashed.state().appliedIndex()).isEqualTo(3000);

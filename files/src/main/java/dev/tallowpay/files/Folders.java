@@ -1,15 +1,34 @@
-package dev.tallowpay.cluster;
+package dev.tallowpay.files;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Copies and deletes whole folders, without following symbolic links. */
+/** What {@link Files} lacks for folders. */
 public final class Folders {
     private Folders() {}
 
+    /** Makes a folder's list of names durable, or a file's contents. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates the folder and its parents so that they survive a loss of power. */
+    public static void create(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            create(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    /** Deletes the folder with all that is in it, if it exists. Symbolic links are not followed. */
     public static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             for (Path path : parentsFirst(folder).reversed()) {
@@ -18,6 +37,7 @@ public final class Folders {
         }
     }
 
+    /** Copies the folder to a path that does not exist yet. Symbolic links stay links. */
     public static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(to.resolve("..").normalize());
         for (Path path : parentsFirst(from)) {

@@ -16,7 +16,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     static final double FLOOR = 2;
 
     private static final double CALM_LIMIT = 1024;
-    private static final double HICCUP_NANOS = 250e6;
+    private static final double HICCUP_NANOS = 210e6;
     private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
     private static final int WINDOW_SAMPLES = 4;
 
@@ -99,7 +99,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         calmWindows = reached ? 0 : Math.min(CALM, calmWindows + 1);
         // Near the target, go half of the way: every caller of the bottleneck is growing too.
         double growth = queued < targetNanos / 4 ? 2 : Math.sqrt((service + targetNanos) / latency);
-        double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + HICCUP_NANOS));
+        double ceiling = Math.max(CALM_LIMIT, throughputPerNano * (service + targetNanos + HICCUP_NANOS));
         // The added 1 favours small limits, so callers that share a bottleneck drift towards equal parts of it.
         limit = reached ? limit * growth + 1 : Math.min(limit * growth, Math.max(ceiling, limit * 0.9));
     }

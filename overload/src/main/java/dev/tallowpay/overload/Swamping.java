@@ -13,10 +13,10 @@ import java.time.Duration;
  */
 public final class Swamping {
     /** A cold cluster may carry only two thirds of a load that it will soon manage, and needs its deep queues then. */
-    private static final double EXCESS_TO_BEGIN = 2;
+    private static final double EXCESS_TO_BEGIN = 1.7;
 
     private static final double EXCESS_TO_GO_ON = 1.3;
-    private static final double TARGET_SHARE = 0.5;
+    private static final double LEAST_SHARE = 0.1;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
 
@@ -28,7 +28,7 @@ public final class Swamping {
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
     private static final double COLLAPSE = 0.25;
 
-    /** After a collapse; and at the start, when an edge has not yet seen what it can carry. */
+    /** After a collapse, before shorter targets are tried again; and at the start, to see what the edge can carry. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
     private long windowStart;
@@ -38,13 +38,14 @@ public final class Swamping {
     private double sustainedPerNano;
     private double askedPerNano;
     private double bestPerNano;
-    private long restingUntil;
+    private double share = LEAST_SHARE;
+    private long shareSetAt;
     private final long knownFrom;
     private boolean swamped;
 
     public Swamping(Clock clock) {
         this.windowStart = clock.nanos();
-        this.restingUntil = windowStart;
+        this.shareSetAt = windowStart;
         this.knownFrom = windowStart + PAUSE_NANOS;
     }
 
@@ -55,11 +56,7 @@ public final class Swamping {
         if (now - windowStart >= WINDOW_NANOS) {
             endWindow(now);
         }
-        return lowering(now) ? TARGET_SHARE : 1;
-    }
-
-    private boolean lowering(long now) {
-        return swamped && now - restingUntil >= 0;
+        return swamped ? share : 1;
     }
 
     private void endWindow(long now) {
@@ -69,13 +66,20 @@ public final class Swamping {
         askedPerNano += weight * ((answeredInWindow + refusedInWindow) / elapsed - askedPerNano);
         sustainedPerNano += Math.min(1, elapsed / SUSTAINING_NANOS) * (carriedPerNano - sustainedPerNano);
         bestPerNano = Math.max(sustainedPerNano, bestPerNano * Math.exp(-elapsed / MEMORY_NANOS));
-        if (lowering(now) && carriedPerNano < COLLAPSE * bestPerNano) {
-            restingUntil = now + PAUSE_NANOS;
+        if (swamped && carriedPerNano < COLLAPSE * bestPerNano && now - shareSetAt >= SMOOTHING_NANOS) {
+            setShare(share * 2, now);
+        } else if (now - shareSetAt >= PAUSE_NANOS) {
+            setShare(share / 2, now);
         }
         boolean begins = askedPerNano > EXCESS_TO_BEGIN * bestPerNano && now - knownFrom >= 0;
         swamped = (swamped || begins) && askedPerNano > EXCESS_TO_GO_ON * Math.max(bestPerNano, carriedPerNano);
         windowStart = now;
         answeredInWindow = 0;
         refusedInWindow = 0;
+    }
+
+    private void setShare(double wanted, long now) {
+        share = Math.max(LEAST_SHARE, Math.min(1, wanted));
+        shareSetAt = now;
     }
 }

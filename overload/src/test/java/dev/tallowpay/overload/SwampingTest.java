@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SwampingTest {
+    private static final Duration TARGET = Duration.ofMillis(200);
+
     private final Rig rig = new Rig(QueueDelayLimit::new, 1);
     private final Swamping edge = new Swamping(rig.time);
 
@@ -17,18 +21,19 @@ class SwampingTest {
     @Test
     void shortensTheQueueOnlyWhenManyCallsAreRefusedAnyway() {
         Traffic traffic =
-                rig.send(gate(Rig.TARGET), rig.backend(4000, 0.005), t -> t < 30 ? 4800 : 12_000, Claim.ANONYMOUS);
+                rig.send(gate(TARGET), rig.backend(4000, 0.005), t -> t < 30 ? 4800 : 12_000, Claim.ANONYMOUS);
         rig.time.runUntil(63);
 
         assertThat(traffic.p99Millis(35, 60)).isLessThan(0.65 * traffic.p99Millis(5, 30));
+        assertThat(traffic.p99Millis(35, 60)).isLessThan(50);
         assertThat(traffic.goodPerSecond(35, 60)).isGreaterThan(3900);
     }
 
     @Test
     void theClassWithTheLowerTargetIsStillShedFirst() {
         Backend backend = rig.backend(4000, 0.005);
-        Traffic checkouts = rig.send(gate(Rig.TARGET), backend, t -> 9000, Claim.ANONYMOUS);
-        rig.send(gate(Duration.ofMillis(20)), backend, t -> 3000, Claim.ANONYMOUS);
+        Traffic checkouts = rig.send(gate(TARGET), backend, t -> 9000, Claim.ANONYMOUS);
+        rig.send(gate(TARGET.dividedBy(2)), backend, t -> 3000, Claim.ANONYMOUS);
         rig.time.runUntil(63);
 
         assertThat(checkouts.goodPerSecond(20, 60)).isGreaterThan(3600);
@@ -53,14 +58,15 @@ class SwampingTest {
         }
     }
 
-    /** The path carries 500 calls a window, and reports three quarters of the target as queueing at any load. */
-    @Test
-    void aDelayThatOurLoadDoesNotCauseIsNotChasedForLong() {
+    /** The path carries 500 calls a window, and reports the same queueing at any load. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60, 150})
+    void aDelayThatOurLoadDoesNotCauseIsNotChasedForLong(int queuedMillis) {
         long start = rig.time.nanos();
         long window = 50_000_000;
-        long queued = Rig.TARGET.toNanos() * 3 / 4;
+        long queued = Duration.ofMillis(queuedMillis).toNanos();
         long latency = queued + 10_000_000;
-        QueueDelayLimit limit = new QueueDelayLimit(Rig.TARGET, rig.time, edge);
+        QueueDelayLimit limit = new QueueDelayLimit(TARGET, rig.time, edge);
         long carried = 0;
         for (int w = 0; w < 2_400; w++) {
             int calls = (int) Math.min(500, Math.ceil(limit.current() * window / latency));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Tallowpay's overload control: a gate on every route out, and a door on the way in. One for each node. */
 public final class CoordinatedPolicy implements Policy {
     /** The edge should shed first: a call that is refused further in has already waited in the queues on its way. */
-    private static final int BACKSTOP_FACTOR = 4;
+    private static final int BACKSTOP_FACTOR = 2;
 
     private @Nullable GateMetrics metrics;
     private @Nullable Swamping swamping;

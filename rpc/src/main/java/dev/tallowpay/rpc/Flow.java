@@ -8,21 +8,22 @@ import java.util.Locale;
  * that trouble in one costs the others nothing.
  *
  * <p>Priority needs no scheduler: where flows share a bottleneck, the one that tolerates the least
- * queueing backs off first.
+ * queueing backs off first. The targets are long, because a short wait costs a caller far less than a refusal, and a
+ * crowded machine adds tens of milliseconds that no lower limit would take away.
  */
 public enum Flow {
     /** Checkouts, refunds and top-ups. */
-    PAYMENT(40, true),
+    PAYMENT(200, true),
     /** Balances, orders, events, and looking up or closing a key. */
-    ACCOUNT(20, true),
-    CART(28, true),
+    ACCOUNT(100, true),
+    CART(140, true),
     /** A merchant's price changes. */
-    CATALOG(28, true),
-    QUOTE(20, true),
+    CATALOG(140, true),
+    QUOTE(100, true),
     /** Credits moving between shards. */
-    SETTLEMENT(40, false),
+    SETTLEMENT(200, false),
     /** Pricing nodes reading the catalog: the feed, and read-through for a product they lack. */
-    PRICE_FEED(40, false);
+    PRICE_FEED(200, false);
 
     private final String label = name().toLowerCase(Locale.ROOT);
     private final Duration queueTarget;

@@ -1,0 +1,38 @@
+# Queue first, shed later
+
+## The problem
+
+Six of nine matrix drills were already refusing before their first fault, and in `compare` a rival with a 250 ms queue lost 2 checkouts where we lost 72,617.
+We had blamed cold code, slow machines and the search for capacity. To see it at will, we ran `compare-4s` at a fixed 47,600 a second on three 8-core virtual
+machines. Their measured capacity was 35,000 to 37,000, and they saturate at 55,000 to 65,000.
+
+Goodput swung between 26,000 and 54,000. The median latency stayed near 60 ms whether the limits were high or low. So the delay was not our queue: it was
+the wait for a CPU, at eight hops. The limit took it for a queue and cut, smaller batches made each checkout dearer, and the wait stayed.
+
+## Options
+
+Two runs of each on each machine, in turn.
+
+| Payments' target | Good answers a second before the stall | `warm_checkouts` | Stalled checkouts finished | Refusal p99 (ms) |
+|---|---|--:|---|---|
+| 40 ms | 35,100 to 47,400; median 43,100 | 1 of 6 | 23 to 80%; median 33% | 53 to 93 |
+| **200 ms** | all that were offered, in every run | 6 of 6 | 52 to 95%; median 66% | 87 to 173 |
+
+Two more were only reasoned about.
+
+- A short target once the long one has been passed. A short target lowers throughput, so refusals would go on and keep it short: a collapse of our own making.
+  `Swamping` holds demand against the *best* recent throughput, which has no such loop.
+- Leaving out the wait for a CPU. A node cannot tell it from a wait behind its own work, and on a machine of its own it is that.
+
+## What it cost
+
+- A lasting overload of under 1.7 times is served at over 200 ms, not 60.
+- The machine now runs full, so the gateways waited longer for a CPU, and refusals got slower: the last column. See [cpu-priority.md](cpu-priority.md).
+- Swamping's step became tenfold, so its rule "after a collapse, use the usual targets for 20 s" would have turned one long hiccup into 20 s of slow
+  answers. With a delay of 150 ms that is not ours, it also carried only 77% in `SwampingTest`, where 85% is required. It now doubles its share of the targets on
+  each collapse, and halves it after 20 s without one.
+
+## Wrong guess
+
+That p99 within 50 ms at capacity needs a target under 50 ms. Below capacity there is no standing queue, so the target does not matter there. It only decides
+what happens in a bad second, and then it chose between a slow answer and a retry that came 10 to 30 s later.

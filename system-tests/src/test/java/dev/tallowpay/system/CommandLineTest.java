@@ -2,6 +2,7 @@ package dev.tallowpay.system;
 
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,6 +18,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,28 @@ class CommandLineTest {
                         .map(node -> node.slot().group())
                         .distinct())
                 .hasSize(shards);
+    }
+
+    @Test
+    void upWaitsForAWayToTheStoreEvenWhenAllItsOwnNodesAreReady() throws Exception {
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %d, hosts: {
+                  a: {address: 127.0.0.2, tiers: [gateway, pricing, store]}, b: {address: 127.0.0.3, tiers: [ledger]}}}
+                """.formatted(freeBasePort()));
+        tallowpay("init", "--dir", dir.resolve("a"), "--topology", topology).ok();
+        Shell.run("cp", "-a", dir.resolve("a"), dir.resolve("b")).ok();
+        Cluster a = Cluster.open(dir.resolve("a")).onHost("a");
+
+        var up = CompletableFuture.runAsync(a::up, Thread::startVirtualThread);
+        Eventually.until("all but the ledger to be ready", () -> {
+            List<NodeStatus> nodes = a.status(a.localSlots());
+            return nodes.stream().allMatch(node -> node.state() == NodeStatus.State.READY)
+                    && nodes.stream().anyMatch(NodeStatus::leader);
+        });
+        assertThatExceptionOfType(TimeoutException.class).isThrownBy(() -> up.get(2, TimeUnit.SECONDS));
+
+        tallowpay("up", "--dir", dir.resolve("b"), "--host", "b").ok();
+        up.get();
     }
 
     @Test

@@ -145,8 +145,9 @@ public final class ScenarioReader {
 
     private static Topology topology(YamlMap root) {
         Optional<YamlValue> named = root.optional("topology");
+        String name = named.map(YamlValue::asString).orElse("small");
         try {
-            return Topology.load(named.map(YamlValue::asString).orElse("small"));
+            return Topology.load(name);
         } catch (InputException e) {
             throw named.orElseThrow(() -> e).error(String.valueOf(e.getMessage()));
         }

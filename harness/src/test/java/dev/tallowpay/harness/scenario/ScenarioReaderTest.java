@@ -159,6 +159,12 @@ class ScenarioReaderTest {
     }
 
     @Test
+    void aMistakeIsPlacedOnce() {
+        assertThatThrownBy(() -> read(LOAD + "topology:"))
+                .hasMessage(folder.resolve("scenario.yaml") + ":2: topology: has no value");
+    }
+
+    @Test
     void severalMachinesLeaveTheirNetworkAlone() throws IOException {
         String fault = LOAD + "faults: [{kind: drop, target: {zone: 0}, at: 5s, for: 1s%s}]";
 

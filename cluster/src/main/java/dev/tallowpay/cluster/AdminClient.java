@@ -8,21 +8,38 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
-/** Asks nodes for their status, many at once. */
-final class AdminClient {
+/** Asks nodes on their admin ports. */
+public final class AdminClient {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int TIMEOUT_MS = 1_000;
     private static final int AT_ONCE = 256;
 
     private AdminClient() {}
 
+    /** The body of one answer; empty if the node did not answer in time, or not with success. */
+    public static Optional<String> get(Slot slot, String path) {
+        try {
+            URLConnection connection = slot.adminUrl().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(TIMEOUT_MS);
+            connection.setReadTimeout(TIMEOUT_MS);
+            try (InputStream body = connection.getInputStream()) {
+                return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        } catch (IOException failed) {
+            return Optional.empty();
+        }
+    }
+
+    /** Asks many at once. */
     static List<NodeStatus> status(Collection<Slot> slots, Function<Slot, OptionalLong> pids) {
         return slots.stream()
                 .gather(Gatherers.mapConcurrent(AT_ONCE, slot -> ask(slot, pids.apply(slot))))
@@ -33,26 +50,20 @@ final class AdminClient {
         if (pid.isEmpty()) {
             return new NodeStatus(slot, pid, State.DOWN, MissingNode.getInstance());
         }
-        NodeStatus silent = new NodeStatus(slot, pid, State.SILENT, MissingNode.getInstance());
+        JsonNode facts = facts(slot);
+        // Another cluster's node may have the port, in which case ours is about to fail.
+        if (facts.path("pid").asLong() != pid.getAsLong()) {
+            return new NodeStatus(slot, pid, State.SILENT, MissingNode.getInstance());
+        }
+        return new NodeStatus(
+                slot, pid, State.valueOf(facts.path("state").asText().toUpperCase(Locale.ROOT)), facts);
+    }
+
+    private static JsonNode facts(Slot slot) {
         try {
-            URLConnection connection =
-                    slot.adminUrl().resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(TIMEOUT_MS);
-            connection.setReadTimeout(TIMEOUT_MS);
-            try (InputStream body = connection.getInputStream()) {
-                JsonNode facts = JSON.readTree(body);
-                // Another cluster's node may have the port, in which case ours is about to fail.
-                boolean ours = facts.path("pid").asLong() == pid.getAsLong();
-                return ours
-                        ? new NodeStatus(
-                                slot,
-                                pid,
-                                State.valueOf(facts.path("state").asText().toUpperCase(Locale.ROOT)),
-                                facts)
-                        : silent;
-            }
-        } catch (IOException e) {
-            return silent;
+            return JSON.readTree(get(slot, "/status").orElse("{}"));
+        } catch (IOException notANode) {
+            return MissingNode.getInstance();
         }
     }
 }

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs programs as a user would, from the root of the checkout. */
-final class Shell {
-    static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+public final class Shell {
+    public static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
-    record Result(int exitCode, String out, String err) {
+    public record Result(int exitCode, String out, String err) {
         /** What the program printed, once it is known to have succeeded. */
-        String ok() {
+        public String ok() {
             assertThat(exitCode).as("exit code after:%n%s%n%s", out, err).isZero();
             return out.strip();
         }
@@ -26,12 +26,12 @@ final class Shell {
 
     private Shell() {}
 
-    static Result tallowpay(Object... arguments) {
+    public static Result tallowpay(Object... arguments) {
         return run(Stream.concat(Stream.of(ROOT.resolve("tallowpay")), Stream.of(arguments))
                 .toArray());
     }
 
-    static Result run(Object... command) {
+    public static Result run(Object... command) {
         List<String> words = Stream.of(command).map(String::valueOf).toList();
         try {
             Path err = Files.createTempFile("tallowpay-test", ".err");
@@ -52,7 +52,7 @@ final class Shell {
     }
 
     /** Skips the test if the program is not installed, unless TALLOWPAY_REQUIRE_TOOLS is set, as it is in CI. */
-    static void require(String program) {
+    public static void require(String program) {
         boolean installed = run("sh", "-c", "command -v \"$0\"", program).exitCode() == 0;
         if (System.getenv("TALLOWPAY_REQUIRE_TOOLS") == null) {
             assumeTrue(installed, program + " is not installed");

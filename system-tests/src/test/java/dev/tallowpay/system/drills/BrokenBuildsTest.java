@@ -1,10 +1,11 @@
-package dev.tallowpay.system;
+package dev.tallowpay.system.drills;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.check.Status;
 import dev.tallowpay.harness.history.Json;
+import dev.tallowpay.system.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

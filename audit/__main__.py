@@ -13,8 +13,10 @@ from audit import attach, broken
 from audit.checks.verdict import BAD_USAGE, VOID, judge, judge_trials
 from audit.cluster import Void, shell
 from audit.conductor import Conductor, Plan
+from audit.crowd.show import run_crowds
 from audit.faults.rounds import ROUNDS
-from audit.traffic import RATE_PER_WORKER, Load, allow_many_files
+from audit.load.worker import CALLERS
+from audit.traffic import Load, allow_many_files
 from audit.trials.bench import run_trials
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -31,18 +33,19 @@ def _options() -> argparse.Namespace:
     add("--rate", type=int, default=1200, help="requests a second, 200 to 5000 (default 1200)")
     add(
         "--callers",
-        choices=RATE_PER_WORKER,
+        choices=CALLERS,
         default="plain",
-        help="varied callers also speak HTTP/2, cancel requests and follow feeds (default plain)",
+        help="varied also speak HTTP/2; library all follow docs/client.md (default plain)",
     )
     add("--broken", choices=broken.DEFECTS, help="audit a temporary copy with this defect")
-    add("--upgrade-from", type=Path, metavar="TREE", help="play the first round on this release")
+    add("--upgrade-from", type=Path, metavar="TREE", help="begin on this release")
     add("--out", type=Path, help="a new folder in which to keep the record and the nodes' logs")
     add("--seconds", type=int, default=180, help="how long --attach sends load (default 180)")
     add("--faults", type=Path, metavar="CSV", help="what was done during --attach, and when")
     only = parser.add_mutually_exclusive_group().add_argument
     only("--rounds", nargs="+", choices=ROUNDS, metavar="ROUND", help=f"of: {' '.join(ROUNDS)}")
     only("--trials", action="store_true", help="only the trials on a quiet cluster")
+    only("--crowds", action="store_true", help="only overload, priority, fairness and tickets")
     only("--attach", type=Path, metavar="FOLDER", help="only send load to this running cluster")
     only("--check", type=Path, metavar="FOLDER", help="only judge a kept record again")
     add("--inside", type=Path, help=argparse.SUPPRESS)
@@ -90,9 +93,11 @@ def _plan(options: argparse.Namespace, scratch: Path, isolated: bool) -> Plan:
 
 
 def _play(options: argparse.Namespace, plan: Plan) -> None:
-    if not options.rounds:
+    if not (options.rounds or options.crowds):
         run_trials(plan.tree, plan.scratch, plan.out)
-    if not options.trials:
+    if options.crowds:
+        run_crowds(plan.tree, plan.scratch, plan.out)
+    if not (options.trials or options.crowds):
         Conductor(plan).run()
 
 
@@ -111,7 +116,7 @@ def _audit(options: argparse.Namespace, scratch: Path) -> int:
             return VOID
     else:
         _play(options, plan)
-    return judge_trials(plan.out) if options.trials else judge(plan.out)
+    return judge_trials(plan.out) if options.trials or options.crowds else judge(plan.out)
 
 
 def main() -> int:

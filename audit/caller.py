@@ -20,6 +20,8 @@ class Probe:
     expected: str
     got: str
     held: bool
+    figure: str = ""
+    starved: bool = False
 
 
 class Caller:

@@ -6,7 +6,8 @@ import signal
 import subprocess
 import time
 import urllib.request
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -134,6 +135,14 @@ class Cluster(Listing):
         for node in nodes:
             with suppress(ProcessLookupError):
                 os.kill(self.pid(node), number)
+
+    @contextmanager
+    def frozen(self, nodes: list[Node]) -> Iterator[None]:
+        self.signal(nodes, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(nodes, signal.SIGCONT)
 
     def kill(self, nodes: list[Node]) -> None:
         self.signal([node for node in nodes if self.running(node)], signal.SIGKILL)

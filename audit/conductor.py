@@ -16,6 +16,7 @@ from audit.traffic import Load, Traffic
 
 ZONES = 3
 STORE_NODES = 6
+ROLLING = "rolling-restart"
 
 
 @dataclass
@@ -82,8 +83,10 @@ class Conductor:
         interrupted = ""
         try:
             for name in plan.rounds:
+                if name == ROLLING:
+                    self._cluster.tree = plan.tree
                 self._play(name, stage, goodput)
-                if self._cluster.tree != plan.tree:
+                if self._cluster.tree != plan.tree and ROLLING not in plan.rounds:
                     self._upgrade(stage, goodput)
         except Void as cause:
             # What was acknowledged so far must still be there.

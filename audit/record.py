@@ -38,6 +38,7 @@ class Attempt:
     headers: dict[str, str] = field(default_factory=dict)
     body: str = ""
     breach: str = ""
+    patience_ms: int = 30_000
 
     @property
     def outcome(self) -> str:
@@ -78,6 +79,7 @@ class Call:
     planned: float = 0.0
     late_s: float = 0.0
     stock: bool = False
+    abandoned: bool = False
     attempts: list[Attempt] = field(default_factory=list)
 
     @property
@@ -117,6 +119,17 @@ class Sample:
     end: float
     received: dict[str, float]
     silent: list[str]
+
+
+@dataclass
+class Checkup:
+    """One answer of a node's /livez or /readyz."""
+
+    node: str
+    path: str
+    start: float
+    end: float
+    green: bool
 
 
 def read_lines(path: Path) -> Iterator[Json]:

@@ -10,13 +10,12 @@ from pathlib import Path
 from audit import probes
 from audit.cluster import Listing, Void
 from audit.goodput import Goodput, Tally
-from audit.load.worker import Assignment, work
+from audit.load.worker import CALLERS, Assignment, work
 from audit.record import Clock, Fault, Json, write_lines
-from audit.scraper import Scraper
+from audit.scraper import Prober, Scraper
 
 WARM_UP_S = 13
-# HTTP/2 costs a load process about twice as much.
-RATE_PER_WORKER = {"plain": 600, "varied": 300}
+RATE_PER_WORKER = 600
 
 
 @dataclass(frozen=True)
@@ -31,15 +30,16 @@ class Traffic:
         self._cluster, self._load, self._clock, self._out = cluster, load, clock, out
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
-        count = -(-load.rate_per_s // RATE_PER_WORKER[load.callers])
-        varied = load.callers == "varied"
+        callers = CALLERS[load.callers]
+        # HTTP/2 costs a load process about twice as much.
+        count = -(-load.rate_per_s * (2 if callers.varied else 1) // RATE_PER_WORKER)
         self._jobs = [
             Assignment(
                 name=f"w{index}",
                 seed=load.seed,
                 rate_per_s=load.rate_per_s / count,
-                varied=varied,
-                http2=varied and index % 4 != 3,
+                callers=callers,
+                http2=callers.varied and index % 4 != 3,
                 cluster=cluster,
                 clock=clock,
                 out=out,
@@ -51,6 +51,7 @@ class Traffic:
         ]
         self._workers = [forking.Process(target=work, args=(j,), daemon=True) for j in self._jobs]
         self._scraper = Scraper(cluster.watched_nodes(), clock)
+        self._prober = Prober(cluster.watched_nodes(), clock)
 
     def start(self) -> Goodput:
         """Returns once the cluster is warm."""
@@ -59,12 +60,14 @@ class Traffic:
         if not all(job.trading.wait(90) for job in self._jobs):
             raise Void("the market did not open")
         self._scraper.start()
+        self._prober.start()
         time.sleep(WARM_UP_S)
         write_lines(self._out / "probes.jsonl", probes.run(self._cluster, self._clock))
         return Goodput([job.tally for job in self._jobs], self._clock.now())
 
     def finish(self, faults: list[Fault], remarks: Json) -> None:
         write_lines(self._out / "samples.jsonl", self._scraper.finish())
+        write_lines(self._out / "checkups.jsonl", self._prober.finish())
         write_lines(self._out / "faults.jsonl", faults)
         now = self._clock.now()
         summary = {"seed": self._load.seed, "stopped": now, "began_unix": time.time() - now}

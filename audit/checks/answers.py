@@ -4,9 +4,7 @@ from pathlib import Path
 
 from audit.checks.finding import Finding
 from audit.checks.history import History
-from audit.load.devices import PATIENCE_S
-from audit.load.wire import CONNECT_LIMIT_S
-from audit.record import BUSY_STATUSES, SILENT, WRITES, Attempt, Call, read_lines
+from audit.record import BUSY_STATUSES, SILENT, WRITES, Attempt, read_lines
 
 _OUTCOMES = {200: {"applied"}, 201: {"applied"}, 429: {"refused"}}
 _OUTCOMES |= {status: {"not_applied"} for status in (402, 409, 410)}
@@ -39,8 +37,12 @@ _TOPICS = {
     "drain": "trials: a stopping gateway answers what it began",
     "prices": "trials: a price reaches each pricing node in 1 s",
     "health": "trials: probes stay green through a stall",
+    "books": "crowds: only what is applied is paid",
+    "overload": "crowds: three times capacity",
+    "priority": "crowds: checkouts are shed last, nobody starves",
+    "fairness": "crowds: one party cannot crowd out the rest",
+    "tickets": "crowds: false marks and tickets gain nothing",
 }
-DEFAULT_PATIENCE_S = 30
 
 
 def answers(history: History) -> list[Finding]:
@@ -61,14 +63,9 @@ def answers(history: History) -> list[Finding]:
             if attempt.status in BUSY_STATUSES:
                 hints.require(_hinted(attempt), "no hint", call, attempt.headers)
             if "retry-ticket" in attempt.headers:
-                booked.require(_within_patience(call, attempt), "too late", call, attempt.headers)
+                in_time = int(attempt.headers["retry-after-ms"]) <= attempt.patience_ms
+                booked.require(in_time, "too late", call, attempt.headers)
     return [form, hints, booked]
-
-
-def _within_patience(call: Call, attempt: Attempt) -> bool:
-    left_s = DEFAULT_PATIENCE_S if call.stock else call.planned + PATIENCE_S - attempt.sent
-    # Patience-Ms is worked out before the wait for a connection, at each of two gateways.
-    return int(attempt.headers["retry-after-ms"]) / 1000 <= left_s + 2 * CONNECT_LIMIT_S
 
 
 def _documented(attempt: Attempt) -> bool:
@@ -92,5 +89,7 @@ def probes(folder: Path) -> list[Finding]:
     for path in folder.glob("probes*.jsonl"):
         for probe in read_lines(path):
             lines = f"expected {probe['expected']}", f"got {probe['got']}"
-            findings[probe["topic"]].require(probe["held"], probe["request"], *lines)
+            finding = findings[probe["topic"]]
+            finding.require(probe["held"], probe["request"], *lines, starved=probe["starved"])
+            finding.note = "; ".join(filter(None, [finding.note, probe["figure"]]))
     return list(findings.values())

@@ -1,5 +1,6 @@
 """One row of the audit's table."""
 
+from bisect import bisect_left
 from dataclasses import dataclass, field
 
 
@@ -31,6 +32,10 @@ class Finding:
         missed = len(self.cases) + len(self.doubts)
         counts = f"{missed:,} of " * bool(missed) + f"{self.checked:,} {self.unit}"
         return f"{counts}; {self.note}" if self.note else counts
+
+
+def count_between(ordered: list[float], start: float, end: float) -> int:
+    return bisect_left(ordered, end) - bisect_left(ordered, start)
 
 
 def percentile(values: list[float], share: float) -> float:

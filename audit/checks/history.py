@@ -7,8 +7,8 @@ from itertools import groupby
 from pathlib import Path
 
 from audit.checks.finding import percentile
-from audit.goodput import ARRIVED, BASELINE_S, GOOD, Goodput, Tally
-from audit.record import Call, Fault, Sample, read_calls, read_lines
+from audit.goodput import ARRIVED, BASELINE_S, GOOD, RECOVERY_LIMIT_S, Goodput, Tally
+from audit.record import Call, Checkup, Fault, Sample, read_calls, read_lines
 
 # Once goodput is back, the cluster counts as healthy after this long.
 SETTLING_S = 3.0
@@ -22,6 +22,10 @@ class PlayedRound:
     end: float
     recovery_s: float | None
 
+    @property
+    def recovered(self) -> float:
+        return self.end + (RECOVERY_LIMIT_S if self.recovery_s is None else self.recovery_s)
+
 
 class History:
     def __init__(self, folder: Path) -> None:
@@ -31,6 +35,7 @@ class History:
         self.final = read_calls(folder, "final-*.jsonl")
         self.faults = [Fault(**line) for line in read_lines(folder / "faults.jsonl")]
         self.samples = [Sample(**line) for line in read_lines(folder / "samples.jsonl")]
+        self.checkups = [Checkup(**line) for line in read_lines(folder / "checkups.jsonl")]
         self.organic = [call for call in self.calls if call.kind != "early_close"]
         self._planned = [call.planned for call in self.organic]
         self.goodput = self._goodput()

@@ -28,7 +28,7 @@ def recovery(history: History) -> list[Finding]:
         latencies = refusal_latencies(history, played)
         if len(latencies) >= LEAST_REFUSALS:
             p99_s = percentile(latencies, 0.99)
-            starved = history.starved(played.start, _recovered(played))
+            starved = history.starved(played.start, played.recovered)
             what = f"{played.name}: {p99_s * 1000:.0f} ms over {len(latencies)} refusals"
             slowest = max(refusals(history, played), key=lambda a: _latency_s(history, a))
             quick.require(p99_s <= REFUSAL_P99_LIMIT_S, what, slowest, starved=starved)
@@ -48,10 +48,6 @@ def spared_by_the_ledger(history: History) -> Finding:
     return finding
 
 
-def _recovered(played: PlayedRound) -> float:
-    return played.end + (RECOVERY_LIMIT_S if played.recovery_s is None else played.recovery_s)
-
-
 def _shares(history: History, played: PlayedRound) -> str:
     first = int(played.end * 10)
     shares = (history.goodput.share(ALL, step) for step in range(first, first + 250, 10))
@@ -69,9 +65,9 @@ def _latency_s(history: History, attempt: Attempt) -> float:
 def refusals(history: History, played: PlayedRound) -> list[Attempt]:
     return [
         attempt
-        for call in history.between(played.start - 15, _recovered(played))
+        for call in history.between(played.start - 15, played.recovered)
         for attempt in call.attempts
-        if played.start <= attempt.sent <= _recovered(played) and _is_refusal(attempt)
+        if played.start <= attempt.sent <= played.recovered and _is_refusal(attempt)
     ]
 
 

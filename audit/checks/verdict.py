@@ -4,7 +4,7 @@ import gc
 from pathlib import Path
 from textwrap import indent
 
-from audit.checks.amplification import amplification
+from audit.checks.amplification import amplification, at_the_gateways
 from audit.checks.answers import answers, probes
 from audit.checks.balances import Accounts, balances
 from audit.checks.books import Books, conservation, exactly_once, feeds
@@ -14,6 +14,7 @@ from audit.checks.declines import declines
 from audit.checks.finding import Finding, percentile
 from audit.checks.history import History
 from audit.checks.keys import Keys, closing
+from audit.checks.operation import demand, gentle_restarts, health
 from audit.checks.prices import prices
 from audit.checks.results import results
 from audit.checks.recovery import recovery, refusal_latencies, spared_by_the_ledger
@@ -32,10 +33,14 @@ def findings_of(history: History) -> list[Finding]:
         carts(history, keys),
         keys.final,
         closing(history),
+        at_the_gateways(history),
         amplification(history),
         deadlines(history, keys),
         *recovery(history),
         spared_by_the_ledger(history),
+        health(history),
+        demand(history),
+        gentle_restarts(history),
         *answers(history),
         results(history),
         declines(history, books, accounts),

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 from audit.cluster import Cluster, Node, Void, port_of, shell
 
-_SOCKET = re.compile(r"^(\S+)\s+\d+\s+\d+\s+\S+:(\d+)\s+\S+:(\S+)\s+.*pid=(\d+),", re.M)
+_SOCKET = re.compile(r"^(\S+)\s+\d+\s+\d+\s+\S+:(\d+)\s+\S+:(\S+) .*pid=(\d+),", re.M)
 
 
 def _set(ports: Iterable[int]) -> str:

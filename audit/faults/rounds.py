@@ -101,10 +101,18 @@ def replaced_disks(stage: Stage) -> None:
             stage.replace_disk(node, backup)
     for node in leaders:
         stage.await_caught_up(node)
-    nodes = _one_of_each(stage, 0)
-    with stage.fault("stop and start", nodes):
-        stage.cluster.command("stop", *(node.name for node in nodes))
-        stage.cluster.start(nodes)
+    stage.restart_gently(_one_of_each(stage, 0))
+
+
+def rolling_restart(stage: Stage) -> None:
+    """The runbook's way to upgrade. Halfway, both leaders freeze, so two releases must elect."""
+    nodes = stage.random.sample(stage.cluster.nodes, len(stage.cluster.nodes))
+    for index, node in enumerate(nodes):
+        if index == len(nodes) // 2:
+            stage.freeze([stage.cluster.leader(group) for group in (0, 1)], 2)
+            time.sleep(3)
+        stage.restart_gently([node])
+        stage.await_ready(node)
 
 
 def stale_prices(stage: Stage) -> None:
@@ -150,6 +158,7 @@ ROUNDS = {
         Round(power_loss, needs="disks"),
         Round(replaced_disks),
         Round(lost_disks),
+        Round(rolling_restart, only_by_name=True),
         Round(checkpoints, needs="h2load", only_by_name=True),
     )
 }

@@ -2,9 +2,8 @@
 
 import random
 import shutil
-import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -48,10 +47,8 @@ class Stage:
 
     def freeze(self, nodes: list[Node], seconds: float, kind: str = "freeze") -> None:
         # Logged from after the stop until before the thaw: the nodes were frozen throughout.
-        self.cluster.signal(nodes, signal.SIGSTOP)
-        with self.fault(kind, nodes):
+        with self.cluster.frozen(nodes), self.fault(kind, nodes):
             time.sleep(seconds)
-        self.cluster.signal(nodes, signal.SIGCONT)
 
     @contextmanager
     def down(self, kind: str, nodes: list[Node]) -> Iterator[None]:
@@ -64,14 +61,17 @@ class Stage:
         with self.down("crash", nodes):
             time.sleep(seconds)
 
+    def restart_gently(self, nodes: list[Node]) -> None:
+        with self.fault("stop and start", nodes):
+            self.cluster.command("stop", *(node.name for node in nodes))
+            self.cluster.start(nodes)
+
     def back_up(self, node: Node) -> Path:
         """A copy of the node's folder as a crash would leave it."""
         copy = self.cluster.folder.parent / f"old-{node.name}"
-        self.cluster.signal([node], signal.SIGSTOP)
-        with self.fault("backup", [node]):
+        with self.cluster.frozen([node]), self.fault("backup", [node]):
             time.sleep(0.05)
             shutil.copytree(node.data_dir, copy)
-        self.cluster.signal([node], signal.SIGCONT)
         return copy
 
     def replace_disk(self, node: Node, backup: Path | None) -> None:
@@ -83,8 +83,14 @@ class Stage:
             folder.mkdir()
 
     def await_caught_up(self, node: Node) -> None:
+        self._await(lambda: node.metric("tallowpay_store_rejoining") == 0, node, "caught up")
+
+    def await_ready(self, node: Node) -> None:
+        self._await(lambda: node.admin("/readyz") is not None, node, "become ready")
+
+    def _await(self, condition: Callable[[], bool], node: Node, what: str) -> None:
         give_up = self._clock.now() + 30
-        while node.metric("tallowpay_store_rejoining") != 0:
+        while not condition():
             if self._clock.now() > give_up:
-                raise Void(f"{node.name} has not caught up in 30 s")
+                raise Void(f"{node.name} has not {what} in 30 s")
             time.sleep(0.2)

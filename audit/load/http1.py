@@ -64,20 +64,20 @@ class _Connection(asyncio.Protocol):
 
 class Http1(Gateway):
     def __init__(self, node: Node, clock: Clock) -> None:
-        super().__init__(node, clock, "http/1.1")
+        super().__init__(node, clock)
         self._idle: list[_Connection] = []
 
     async def send(self, request: Request, attempt: Attempt) -> bool:
-        connection = await self._connection()
+        connection = await self._connection(request.connect_s)
         if connection is None:
             return False
         await connection.exchange(request, attempt)
         self._idle.append(connection)
         return True
 
-    async def _connection(self) -> _Connection | None:
+    async def _connection(self, limit_s: float) -> _Connection | None:
         while self._idle:
             connection = self._idle.pop()
             if not connection.transport.is_closing():
                 return connection
-        return await self._connect(lambda: _Connection(self._clock))
+        return await self.open(lambda: _Connection(self._clock), "http/1.1", limit_s)

@@ -11,11 +11,9 @@ from h2.connection import H2Connection
 from h2.errors import ErrorCodes
 
 from audit.cluster import Node
-from audit.load.wire import UNRECORDED_HEADERS, Gateway, Request
+from audit.load import frames
+from audit.load.wire import CONNECT_LIMIT_S, UNRECORDED_HEADERS, Gateway, Request
 from audit.record import Attempt, Clock
-
-_FRAME_HEAD_BYTES = 9
-_GOAWAY = 7
 
 
 @dataclass
@@ -101,15 +99,14 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._heard = self._clock.now()
-        self._input += data
-        while len(self._input) >= (size := _FRAME_HEAD_BYTES + int.from_bytes(self._input[:3])):
-            frame, self._input = self._input[:size], self._input[size:]
+        whole, self._input = frames.split(self._input + data)
+        for kind, flags, stream_id, payload in whole:
             # h2 takes a GOAWAY for the end of the connection, though answers may follow it.
-            if frame[3] == _GOAWAY:
-                self._go_away(int.from_bytes(frame[9:13]), int.from_bytes(frame[13:17]))
+            if kind == frames.GOAWAY:
+                self._go_away(int.from_bytes(payload[:4]), int.from_bytes(payload[4:8]))
                 continue
             try:
-                happened = self.h2.receive_data(frame)
+                happened = self.h2.receive_data(frames.pack(kind, flags, stream_id, payload))
             except Exception as breach:
                 self._fail(repr(breach))
                 return
@@ -169,17 +166,17 @@ class Connection(asyncio.Protocol):
 
 class Http2(Gateway):
     def __init__(self, node: Node, clock: Clock) -> None:
-        super().__init__(node, clock, "h2")
+        super().__init__(node, clock)
         self._shared: Connection | None = None
         self._connecting: asyncio.Task[Connection | None] | None = None
 
-    async def connect(self) -> Connection | None:
-        return await self._connect(lambda: Connection(self._clock, self.url.scheme))
+    async def connect(self, limit_s: float = CONNECT_LIMIT_S) -> Connection | None:
+        return await self.open(lambda: Connection(self._clock, self.url.scheme), "h2", limit_s)
 
     async def send(self, request: Request, attempt: Attempt) -> bool:
         if self._shared is None or self._shared.retired:
             if self._connecting is None or self._connecting.done():
-                self._connecting = asyncio.create_task(self.connect())
+                self._connecting = asyncio.create_task(self.connect(request.connect_s))
             self._shared = await self._connecting
         if self._shared is None or self._shared.retired:
             return False

@@ -40,31 +40,34 @@ class Request:
     body: bytes
     # If set, the caller hangs up or cancels the stream this long after sending.
     abandon_s: float | None = None
+    connect_s: float = CONNECT_LIMIT_S
 
     def listen_s(self, attempt: Attempt) -> float:
         return attempt.deadline_s + GRACE_S if self.abandon_s is None else self.abandon_s
 
 
 class Gateway(ABC):
-    def __init__(self, node: Node, clock: Clock, alpn: str) -> None:
+    def __init__(self, node: Node, clock: Clock) -> None:
         self.name = node.name
         self.url = urlsplit(node.url)
         self._clock = clock
-        self._tls = None
-        if self.url.scheme == "https":
-            self._tls = ssl.create_default_context(cafile=node.authority)
-            self._tls.set_alpn_protocols([alpn])
+        self._tls: dict[str, ssl.SSLContext] = {}
+        for alpn in ("h2", "http/1.1") if self.url.scheme == "https" else ():
+            self._tls[alpn] = ssl.create_default_context(cafile=node.authority)
+            self._tls[alpn].set_alpn_protocols([alpn])
 
     @abstractmethod
     async def send(self, request: Request, attempt: Attempt) -> bool:
         """Fills in the attempt. False if there was no connection, which is no attempt."""
 
-    async def _connect(self, protocol: Callable[[], _Protocol]) -> _Protocol | None:
+    async def open(
+        self, protocol: Callable[[], _Protocol], alpn: str, limit_s: float
+    ) -> _Protocol | None:
         connecting = asyncio.get_running_loop().create_connection(
-            protocol, self.url.hostname or "", self.url.port or 0, ssl=self._tls
+            protocol, self.url.hostname or "", self.url.port or 0, ssl=self._tls.get(alpn)
         )
         try:
-            transport, connection = await asyncio.wait_for(connecting, CONNECT_LIMIT_S)
+            transport, connection = await asyncio.wait_for(connecting, limit_s)
         except ssl.SSLCertVerificationError:
             raise
         except OSError:

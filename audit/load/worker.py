@@ -17,14 +17,30 @@ from audit.load.devices import Devices
 from audit.load.http1 import Http1
 from audit.load.http2 import Http2
 from audit.load.market import Market
+from audit.load.polite import PoliteCall
 from audit.load.wire import Gateway
 from audit.record import WRITES, Call, Clock
 
-STOCK_SHARE = 0.25
 ABANDONED_SHARE = 0.01
 FOLLOW_PAUSE_S = 0.2
 MOST_EARLY_CLOSES = 5
 READERS = 16
+
+
+@dataclass(frozen=True)
+class Callers:
+    """Varied ones also speak HTTP/2, cancel requests and follow feeds."""
+
+    varied: bool
+    stock_share: float
+    patience_s: float
+
+
+CALLERS = {
+    "plain": Callers(varied=False, stock_share=0.25, patience_s=12),
+    "varied": Callers(varied=True, stock_share=0.25, patience_s=12),
+    "library": Callers(varied=True, stock_share=0, patience_s=30),
+}
 
 
 @dataclass
@@ -32,7 +48,7 @@ class Assignment:
     name: str
     seed: int
     rate_per_s: float
-    varied: bool
+    callers: Callers
     http2: bool
     cluster: Listing
     clock: Clock
@@ -68,7 +84,7 @@ class _Worker:
         opening = [self._keyed(call) for call in self._market.opening()]
         await _in_parallel(self._insist(call, self._calls) for call in opening)
         self._job.trading.set()
-        if self._job.varied:
+        if self._job.callers.varied:
             for party in (self._market.merchants[0], self._market.shoppers[0]):
                 self._spawn(self._follow(party))
         await self._trade()
@@ -121,13 +137,15 @@ class _Worker:
     async def _send(self, call: Call) -> Call:
         self._keyed(call)
         call.planned, call.late_s = self._job.clock.now(), self._late_s
-        call.stock = self._random.random() < STOCK_SHARE
+        call.stock = self._random.random() < self._job.callers.stock_share
         self._job.tally.add(ARRIVED, call.kind, call.planned)
-        if self._job.varied and self._random.random() < ABANDONED_SHARE:
-            call.stock = True
+        if self._job.callers.varied and self._random.random() < ABANDONED_SHARE:
+            call.stock = call.abandoned = True
             await self._devices.abandon(call)
+        elif call.stock:
+            await self._devices.stock(call)
         else:
-            await (self._devices.stock if call.stock else self._devices.polite)(call)
+            await PoliteCall(self._devices, call, self._job.callers.patience_s).send()
         if call.answer and call.answer.good:
             self._job.tally.add(GOOD, call.kind, call.answer.ended)
         self._calls.write(call.line())

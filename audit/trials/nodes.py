@@ -3,11 +3,9 @@
 import asyncio
 import json
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 from audit.caller import Caller
-from audit.cluster import Cluster, Node
+from audit.cluster import Cluster
 from audit.load.http1 import encode
 from audit.trials.http1 import Socket
 from audit.trials.http2 import connect
@@ -17,20 +15,11 @@ from audit.trials.shop import BUYER, ORDER, PAY, SELLER
 PRICE_LIMIT_S = 1.0
 
 
-@contextmanager
-def _frozen(cluster: Cluster, nodes: list[Node]) -> Iterator[None]:
-    cluster.signal(nodes, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        cluster.signal(nodes, signal.SIGCONT)
-
-
 async def prices(caller: Caller, cluster: Cluster) -> None:
     """Each pricing node in turn is the only one that runs, and has the old price in its copy."""
     basket = {"merchant": "seller", "items": [{"sku": "moving", "quantity": 1}]}
     for index, node in enumerate(cluster.tier("pricing")):
-        with _frozen(cluster, [other for other in cluster.tier("pricing") if other != node]):
+        with cluster.frozen([other for other in cluster.tier("pricing") if other != node]):
             for price in (100 + index, 200 + index):
                 await caller.expect(200, "", SELLER, "PUT /v1/products/moving", {"price": price})
                 await asyncio.sleep(PRICE_LIMIT_S)
@@ -39,7 +28,7 @@ async def prices(caller: Caller, cluster: Cluster) -> None:
 
 async def health(caller: Caller, cluster: Cluster) -> None:
     stores = cluster.tier("store")
-    with _frozen(cluster, stores):
+    with cluster.frozen(stores):
         await asyncio.gather(
             *(
                 caller.gateway.send(caller.request(BUYER, PAY, ORDER), caller.attempt())
@@ -58,7 +47,7 @@ async def drain(caller: Caller, cluster: Cluster) -> None:
     link, socket = await connect(caller), await Socket.to(caller)
     requests = [caller.request(BUYER, PAY, ORDER, Deadline_Ms="10000") for _ in range(5)]
     attempts = [caller.attempt(10) for _ in range(4)]
-    with _frozen(cluster, cluster.tier("ledger")):
+    with cluster.frozen(cluster.tier("ledger")):
         waiting = asyncio.gather(*map(link.exchange, requests[:3], attempts))
         await asyncio.sleep(0)
         half_sent, done = link.open(requests[3], attempts[3], ends=False)

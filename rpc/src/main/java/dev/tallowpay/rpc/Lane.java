@@ -6,56 +6,85 @@ import java.util.stream.IntStream;
 /**
  * The stretch of another tier that one caller prefers for one shard.
  *
- * <p>The tier is a ring of length 1, which callers divide among themselves without overlap, so the
- * load is even whatever the two tiers' sizes. Gateways divide it by shard first, into lanes that work in
- * {@link Shifts}. A shard's traffic thus runs through the same few pricing and ledger nodes, where it fills
- * batches, and a node has no more links to the next tier in a large cluster than in a middling one.
+ * <p>The tier is a ring of length 1, cut into lanes, and the callers of a lane divide it without overlap. Gateways' lanes
+ * work in {@link Shifts}, which fills their batches. Some hop must sort the calls by shard, and that one batches worst.
+ * Where every machine runs gateways, pricing and ledgers, a lane is a machine's own nodes, and the sorting is left to the
+ * hop to the store, which has to cross the network anyway. Otherwise the gateways sort, into lanes that they all share.
  */
 final class Lane {
     private static final int NEIGHBOURS = 3;
     private static final int FAR_DETOURS = 5;
 
-    /** One of several equal parts of a length. */
-    private record Part(int index, int of) {
-        static final Part WHOLE = new Part(0, 1);
-        static final Part START = new Part(0, Integer.MAX_VALUE);
+    /** So many equal parts of a length, from the first on. */
+    private record Part(int first, int count, int of) {
+        static final Part WHOLE = one(0, 1);
+        static final Part START = one(0, Integer.MAX_VALUE);
+
+        static Part one(int index, int of) {
+            return new Part(index, 1, of);
+        }
+
+        static Part heldBy(Peer peer, List<Peer> all) {
+            return one(all.stream().map(Peer::index).toList().indexOf(peer.index()), all.size());
+        }
 
         double at(double point) {
-            return (index + point) / of;
+            return (first + point * count) / of;
         }
     }
 
     private final List<Peer> ring;
     private final Part ofRing;
     private final Part ofLane;
+    private final int lanesOfCaller;
     private final Shifts shifts;
     private final int[] detours;
 
-    private Lane(List<Peer> ring, Part ofRing, Part ofLane, Shifts shifts) {
+    private Lane(List<Peer> ring, Part ofRing, Part ofLane, int lanesOfCaller, Shifts shifts) {
         this.ring = ring;
         this.ofRing = ofRing;
         this.ofLane = ofLane;
+        this.lanesOfCaller = lanesOfCaller;
         this.shifts = shifts;
         this.detours = detours(ring.size());
     }
 
+    private Lane(List<Peer> ring, Part ofRing, Part ofLane) {
+        this(ring, ofRing, ofLane, 1, Shifts.none());
+    }
+
     static Lane of(Roster roster, Peer self, Tier to, int shard) {
-        List<Peer> ring = to == Tier.STORE ? roster.replicas(shard) : roster.tier(to);
-        var own = new Part(self.index(), roster.tier(self.tier()).size());
         if (to == Tier.STORE) {
-            return new Lane(ring, Part.WHOLE, Part.START, Shifts.none());
+            return new Lane(roster.replicas(shard), Part.WHOLE, Part.START);
         }
         if (to == self.tier()) {
             // Within a tier, everyone asks the same node about a shard.
-            return new Lane(ring, new Part(shard, roster.shards()), Part.START, Shifts.none());
+            return new Lane(roster.tier(to), Part.one(shard, roster.shards()), Part.START);
         }
-        if (self.tier() != Tier.GATEWAY) {
-            return new Lane(ring, Part.WHOLE, own, Shifts.none());
+        List<Peer> ring = roster.ring(to);
+        List<Peer> sharers = roster.tier(self.tier());
+        Part ofRing = Part.WHOLE;
+        int lanes = 1;
+        if (roster.machinesAreSelfContained()) {
+            List<Peer> local = beside(self, ring);
+            sharers = beside(self, sharers);
+            ofRing = new Part(ring.indexOf(local.getFirst()), local.size(), ring.size());
+        } else if (self.tier() == Tier.GATEWAY) {
+            lanes = roster.lanes();
+            ofRing = Part.one(shard % lanes, lanes);
         }
-        int lanes = roster.lanes();
-        boolean oneMachine = self.address().getAddress().isLoopbackAddress();
-        return new Lane(
-                ring, new Part(shard % lanes, lanes), own, new Shifts(Math.ceilDiv(ring.size(), lanes), oneMachine));
+        var shifts = self.tier() == Tier.GATEWAY
+                ? new Shifts(
+                        Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
+                        self.machine().isLoopbackAddress())
+                : Shifts.none();
+        return new Lane(ring, ofRing, Part.heldBy(self, sharers), lanes, shifts);
+    }
+
+    private static List<Peer> beside(Peer self, List<Peer> peers) {
+        return peers.stream()
+                .filter(peer -> peer.machine().equals(self.machine()))
+                .toList();
     }
 
     List<Peer> ring() {
@@ -79,7 +108,7 @@ final class Lane {
 
     /** @param ownCallsPerS this caller's calls to the whole tier; the others are taken to make as many */
     void carry(double ownCallsPerS) {
-        shifts.staffFor(ownCallsPerS * ofLane.of() / ofRing.of());
+        shifts.staffFor(ownCallsPerS * ofLane.of() / lanesOfCaller);
     }
 
     /** The place on the ring for a draw from 0 (inclusive) to 1. */

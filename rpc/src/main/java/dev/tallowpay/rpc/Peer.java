@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /**
@@ -10,5 +11,9 @@ import java.net.InetSocketAddress;
 public record Peer(Tier tier, int index, InetSocketAddress address) {
     public String name() {
         return tier.label() + "-" + index;
+    }
+
+    InetAddress machine() {
+        return address.getAddress();
     }
 }

@@ -1,9 +1,12 @@
 package dev.tallowpay.rpc;
 
+import java.net.InetAddress;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Every slot of a cluster. Store nodes 3g, 3g+1 and 3g+2 are the replicas of shard g. */
@@ -12,6 +15,8 @@ public final class Roster {
     private static final int MAX_LANES = 10;
 
     private final Map<Tier, List<Peer>> tiers = new EnumMap<>(Tier.class);
+    private final Map<Tier, List<Peer>> rings = new EnumMap<>(Tier.class);
+    private final boolean selfContained;
 
     public Roster(List<Peer> peers) {
         for (Tier tier : Tier.values()) {
@@ -22,6 +27,29 @@ public final class Roster {
                             .sorted(Comparator.comparingInt(Peer::index))
                             .toList());
         }
+        Set<InetAddress> machines = machinesOf(Tier.GATEWAY);
+        selfContained = machines.size() > 1
+                && machines.stream().noneMatch(InetAddress::isLoopbackAddress)
+                && machines.equals(machinesOf(Tier.PRICING))
+                && machines.equals(machinesOf(Tier.LEDGER));
+        List<InetAddress> order = tier(Tier.GATEWAY).stream().map(Peer::machine).toList();
+        Comparator<Peer> byMachine = Comparator.comparingInt(peer -> selfContained ? order.indexOf(peer.machine()) : 0);
+        tiers.forEach((tier, slots) ->
+                rings.put(tier, slots.stream().sorted(byMachine).toList()));
+    }
+
+    private Set<InetAddress> machinesOf(Tier tier) {
+        return tier(tier).stream().map(Peer::machine).collect(Collectors.toSet());
+    }
+
+    /** Whether there are several machines, and each can take a call from its gateway as far as the store. */
+    boolean machinesAreSelfContained() {
+        return selfContained;
+    }
+
+    /** A tier in the order in which its callers divide it: machine by machine if they are self-contained. */
+    List<Peer> ring(Tier tier) {
+        return rings.getOrDefault(tier, List.of());
     }
 
     /** The slots of a tier, by index. */

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -31,20 +32,7 @@ class LaneTest {
         Roster roster = roster(gateways, pricing, shards);
         // A lane that is longer than a team has spares, until the load calls for all of its nodes.
         int calls = pricing <= Shifts.MAX_TEAM * roster.lanes() ? callsPerGateway : Integer.MAX_VALUE;
-        double[] load = new double[pricing];
-        int draws = 8 * ROUND_MILLIS;
-        for (Peer gateway : roster.tier(Tier.GATEWAY)) {
-            for (int shard = 0; shard < shards; shard++) {
-                Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
-                lane.carry(calls);
-                for (int draw = 0; draw < draws; draw++) {
-                    load[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
-                }
-            }
-        }
-        for (double one : load) {
-            assertThat(one).isCloseTo((double) gateways * shards * draws / pricing, withinPercentage(4));
-        }
+        assertEvenLoad(roster, calls);
     }
 
     @Property(seed = "32", tries = 200)
@@ -123,6 +111,64 @@ class LaneTest {
                 .containsOnly(36);
     }
 
+    @Property(seed = "34", tries = 40)
+    void aCallStaysOnItsGatewaysMachineAsFarAsTheLedger(
+            @ForAll @IntRange(min = 2, max = 12) int machines,
+            @ForAll @IntRange(min = 12, max = 40) int gateways,
+            @ForAll @IntRange(min = 12, max = 120) int pricing,
+            @ForAll @IntRange(min = 12, max = 60) int ledgers) {
+        int[] sizes = {gateways, pricing, ledgers, 6};
+        Roster roster = roster(sizes, (_, index) -> machine(index % machines));
+        for (Tier from : List.of(Tier.GATEWAY, Tier.PRICING)) {
+            for (Peer caller : roster.tier(from)) {
+                Lane lane = Lane.of(roster, caller, from == Tier.GATEWAY ? Tier.PRICING : Tier.LEDGER, 1);
+                assertThat(IntStream.range(0, ROUND_MILLIS)
+                                .mapToObj(draw -> lane.ring().get(lane.preferred(draw * GOLDEN_RATIO % 1, draw))))
+                        .allMatch(peer -> peer.machine().equals(caller.machine()));
+            }
+        }
+    }
+
+    @Property(seed = "35", tries = 40)
+    void loadIsEvenOnMachinesWithEqualShares(
+            @ForAll @IntRange(min = 2, max = 10) int machines,
+            @ForAll @IntRange(min = 1, max = 4) int gateways,
+            @ForAll @IntRange(min = 1, max = 12) int pricing,
+            @ForAll @IntRange(max = 9000) int callsPerGateway) {
+        int[] sizes = {machines * gateways, machines * pricing, machines, 6};
+
+        assertEvenLoad(roster(sizes, (_, index) -> machine(index % machines)), callsPerGateway);
+    }
+
+    @Test
+    void gatewaysOnMachinesOfTheirOwnSortCallsByShard() {
+        Roster roster =
+                roster(new int[] {4, 6, 6, 6}, (tier, index) -> machine(tier == Tier.GATEWAY ? 9 + index : index % 3));
+
+        assertThat(roster.tier(Tier.GATEWAY))
+                .allMatch(self -> Lane.of(roster, self, Tier.PRICING, 1).preferred(0.5, 0) >= 3);
+    }
+
+    private static void assertEvenLoad(Roster roster, int calls) {
+        int gateways = roster.tier(Tier.GATEWAY).size();
+        int pricing = roster.tier(Tier.PRICING).size();
+        int shards = roster.shards();
+        double[] load = new double[pricing];
+        int draws = 8 * ROUND_MILLIS;
+        for (Peer gateway : roster.tier(Tier.GATEWAY)) {
+            for (int shard = 0; shard < shards; shard++) {
+                Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
+                lane.carry(calls);
+                for (int draw = 0; draw < draws; draw++) {
+                    load[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
+                }
+            }
+        }
+        for (double one : load) {
+            assertThat(one).isCloseTo((double) gateways * shards * draws / pricing, withinPercentage(4));
+        }
+    }
+
     private static Set<Integer> onDuty(Roster roster, int callsPerGateway) {
         Set<Integer> places = new HashSet<>();
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
@@ -138,11 +184,18 @@ class LaneTest {
     }
 
     private static Roster roster(int gateways, int pricing, int shards, InetAddress host) {
+        return roster(new int[] {gateways, pricing, 1, 3 * shards}, (_, _) -> host);
+    }
+
+    private static InetAddress machine(int number) {
+        return InetAddress.ofLiteral("192.0.2." + (1 + number));
+    }
+
+    private static Roster roster(int[] sizes, BiFunction<Tier, Integer, InetAddress> hosts) {
         List<Peer> peers = new ArrayList<>();
-        int[] sizes = {gateways, pricing, 1, 3 * shards};
         for (Tier tier : Tier.values()) {
             for (int i = 0; i < sizes[tier.ordinal()]; i++) {
-                peers.add(new Peer(tier, i, new InetSocketAddress(host, 1)));
+                peers.add(new Peer(tier, i, new InetSocketAddress(hosts.apply(tier, i), 1)));
             }
         }
         return new Roster(peers);

@@ -19,10 +19,8 @@ final class Link {
     private static final long SILENCE_BEFORE_DIAL_NANOS = Duration.ofMillis(400).toNanos();
     private static final long HANDSHAKE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** A peer that has been gone this long is dialled less often; it may be a spare slot. */
-    private static final long LONG_GONE_NANOS = Duration.ofSeconds(20).toNanos();
-
-    private static final long SLOW_REDIAL_NANOS = Duration.ofMillis(500).toNanos();
+    /** For a peer that is gone and not {@link #missed}. A dead zone leaves thousands of such links, and dials are dear. */
+    private static final long SLOW_REDIAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Peer peer;
     private final Function<Link, Outgoing> dialer;
@@ -32,8 +30,7 @@ final class Link {
     private @Nullable Outgoing current;
     private @Nullable Outgoing dialling;
     private long dialledAt;
-    private long establishedAt;
-    private long lastWorkedAt;
+    private long missedAt;
     private boolean firstDial = true;
 
     /** @param watcher is asked to {@link #tick} the link until it is at {@link #rest} */
@@ -42,7 +39,7 @@ final class Link {
         this.dialer = dialer;
         this.madeAt = now;
         this.watcher = watcher;
-        this.lastWorkedAt = now;
+        this.missedAt = now;
         this.dialledAt = now - SLOW_REDIAL_NANOS;
     }
 
@@ -57,6 +54,11 @@ final class Link {
         return current != null && current.writable() ? current : null;
     }
 
+    /** Notes that something could not be sent, to this peer or to another in its place. */
+    void missed(long now) {
+        missedAt = now;
+    }
+
     /** Whether nothing is known about the peer yet, for better or worse. */
     boolean untried() {
         return firstDial;
@@ -64,10 +66,6 @@ final class Link {
 
     long madeAt() {
         return madeAt;
-    }
-
-    long establishedAt() {
-        return establishedAt;
     }
 
     void watch() {
@@ -88,18 +86,18 @@ final class Link {
             current.tick(now, awakeNanos);
         }
         if (currentSpeaks()) {
-            lastWorkedAt = now;
             abandonDial();
         } else if (dialling != null) {
             if (now - dialledAt > HANDSHAKE_NANOS) {
                 abandonDial();
             }
-        } else if (now - dialledAt >= (now - lastWorkedAt > LONG_GONE_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
+        } else if (now - dialledAt
+                >= (current == null && now - missedAt > SLOW_REDIAL_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
             dial(now);
         }
     }
 
-    void established(Outgoing connection, long now) {
+    void established(Outgoing connection) {
         if (currentSpeaks()) {
             // The peer was only paused, and the calls on the old connection are about to be answered.
             connection.close();
@@ -109,7 +107,6 @@ final class Link {
         current = connection;
         dialling = null;
         firstDial = false;
-        establishedAt = now;
         if (replaced != null) {
             replaced.close();
         }

@@ -20,6 +20,7 @@ final class Outgoing extends Connection {
     private final Link link;
     private final WorkObserver observer;
     private final Heartbeat heartbeat;
+    private final Probation probation;
     private final Map<Integer, Pending> pending = new HashMap<>();
     private @Nullable PeerClock peerClock;
     private Standing standing = Standing.STANDBY;
@@ -35,6 +36,7 @@ final class Outgoing extends Connection {
         this.link = link;
         this.observer = observer;
         this.heartbeat = new Heartbeat(loop.nanos());
+        this.probation = new Probation(loop.nanos());
     }
 
     Standing standing() {
@@ -48,6 +50,15 @@ final class Outgoing extends Connection {
 
     Heartbeat heartbeat() {
         return heartbeat;
+    }
+
+    Probation probation() {
+        return probation;
+    }
+
+    /** Whether the peer is new, and has as many calls as it is trusted with. */
+    boolean full(long now) {
+        return !probation.allowsAnother(pending.size(), now);
     }
 
     void call(Call call, long now, Consumer<Reply> done) {
@@ -154,7 +165,7 @@ final class Outgoing extends Connection {
         heartbeat.roundTrip(now - pong.pingSentAt());
         if (peerClock == null) {
             peerClock = new PeerClock(pong.pingSentAt(), pong.sentAt(), now);
-            link.established(this, now);
+            link.established(this);
         } else {
             peerClock.observe(pong.pingSentAt(), pong.sentAt(), pong.sentAt(), now);
         }

@@ -26,7 +26,16 @@ final class Route implements Service {
 
     private static final Duration HOLD_RECHECK = Duration.ofMillis(5);
 
-    private record Candidate(Link link, PeerScore score) {}
+    private record Candidate(Link link, PeerScore score) {
+        boolean full(long now) {
+            Outgoing connection = link.open();
+            return connection != null && connection.full(now);
+        }
+
+        double cost(long now) {
+            return full(now) ? PeerScore.FAILURE_NANOS : score.cost(now);
+        }
+    }
 
     private final Loop loop;
     private final Links links;
@@ -77,19 +86,23 @@ final class Route implements Service {
         observer.started(work, call.context(), now);
         outage.sent(chosen.link.peer().index(), now);
         connection.call(call, now, reply -> {
-            score(chosen, reply, now);
+            score(chosen.score, connection.probation(), reply, now);
             done.accept(reply);
         });
     }
 
-    private void score(Candidate peer, Reply reply, long sentAt) {
+    private void score(PeerScore score, Probation probation, Reply reply, long sentAt) {
         long now = loop.nanos();
         boolean answered = reply instanceof Reply.Answer;
         if (answered && outage.endsAt(now)) {
             Arrays.stream(candidates).filter(Objects::nonNull).forEach(candidate -> candidate.score.forgive());
         }
         if (!outage.caught(sentAt)) {
-            peer.score.record(reply, answered ? usual.excessOf(now - sentAt, now) : 0, now);
+            long excess = answered ? usual.excessOf(now - sentAt, now) : 0;
+            score.record(reply, excess, now);
+            if (answered) {
+                probation.answered(excess);
+            }
         }
     }
 
@@ -98,13 +111,12 @@ final class Route implements Service {
         int place = lane.preferred(random.nextDouble(), System.currentTimeMillis());
         Candidate preferred = candidate(place);
         boolean present = isUsable(preferred.link);
-        double warmth = PeerScore.warmth(now - preferred.link.establishedAt());
-        if (present && preferred.score.cheap() && warmth >= 1) {
+        if (present && preferred.score.cheap() && !preferred.full(now)) {
             return preferred;
         }
         int count = findUsable(place);
         if (count == 0) {
-            doubtStandings(now);
+            search(now);
         }
         if (count <= 1) {
             return count == 0 ? null : usable[0];
@@ -112,23 +124,25 @@ final class Route implements Service {
         int first = present ? 0 : random.nextInt(count);
         Candidate one = usable[first];
         Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
-        return random.nextDouble() < spill(one, other, now) ? other : one;
+        return random.nextDouble() < PeerScore.spill(one.cost(now), other.cost(now)) ? other : one;
     }
 
-    /** Idle links are seldom pinged, so a peer that says it stands by may since have lost power and come back to lead. */
-    private void doubtStandings(long now) {
+    /**
+     * Looks harder for a peer. Idle links are seldom pinged, so one that says it stands by may since have lost power and
+     * come back to lead.
+     */
+    private void search(long now) {
         for (Candidate candidate : candidates) {
-            Outgoing connection = candidate == null ? null : candidate.link.open();
-            if (connection != null) {
+            if (candidate == null) {
+                continue;
+            }
+            Outgoing connection = candidate.link.open();
+            if (connection == null) {
+                candidate.link.missed(now);
+            } else {
                 connection.heartbeat().sent(now);
             }
         }
-    }
-
-    private static double spill(Candidate from, Candidate to, long now) {
-        double forCold =
-                1 - PeerScore.warmth(now - from.link.establishedAt()) / PeerScore.warmth(now - to.link.establishedAt());
-        return Math.max(from.score.spillTo(to.score, now), forCold - to.score.spillTo(from.score, now));
     }
 
     /** Fills {@link #usable}, opening links only as far round the ring as it has to. */

@@ -117,8 +117,10 @@ public final class RpcNode implements Node, AutoCloseable {
     private final class LinkMessenger implements Messenger {
         @Override
         public boolean send(Peer to, byte[] message) {
-            Outgoing connection = links.to(to).open();
+            Link link = links.to(to);
+            Outgoing connection = link.open();
             if (connection == null) {
+                link.missed(loop.nanos());
                 return false;
             }
             connection.tell(message, loop.nanos());

@@ -17,7 +17,7 @@ class PeerScoreTest {
     void aLongPathSendsNothingToAnUntriedNeighbour() {
         answerFor(20_000, 30);
 
-        assertThat(peer.spillTo(untried, now)).isZero();
+        assertThat(PeerScore.spill(peer.cost(now), untried.cost(now))).isZero();
     }
 
     @Test
@@ -25,9 +25,9 @@ class PeerScoreTest {
         answerFor(20_000, 30);
 
         answerFor(100, 90);
-        assertThat(peer.spillTo(untried, now)).isEqualTo(1);
+        assertThat(PeerScore.spill(peer.cost(now), untried.cost(now))).isEqualTo(1);
         answerFor(5_000, 90);
-        assertThat(peer.spillTo(untried, now)).isEqualTo(1);
+        assertThat(PeerScore.spill(peer.cost(now), untried.cost(now))).isEqualTo(1);
     }
 
     @Test
@@ -37,7 +37,8 @@ class PeerScoreTest {
             inShifts.record(ANSWER, 100 * MILLI, 0);
         }
 
-        assertThat(inShifts.spillTo(untried, 2 * Shifts.ROUND.toNanos())).isEqualTo(1);
+        assertThat(PeerScore.spill(inShifts.cost(2 * Shifts.ROUND.toNanos()), untried.cost(2 * Shifts.ROUND.toNanos())))
+                .isEqualTo(1);
     }
 
     private void answerFor(int millis, int latencyMillis) {

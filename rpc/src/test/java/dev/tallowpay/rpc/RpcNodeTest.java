@@ -287,6 +287,33 @@ class RpcNodeTest {
     }
 
     @Test
+    void aNewPeerGetsNoSecondCallBeforeItHasAnsweredWhileItsNeighboursHaveRoom() {
+        serve(cluster.start(Tier.PRICING, 1), ECHO);
+        serve(cluster.start(Tier.PRICING, 2), ECHO);
+        awaitAnswer();
+        var reached = new AtomicInteger();
+        // It answers pings, so only its unanswered call tells against it.
+        serve(cluster.start(Tier.PRICING, 0), (_, _) -> reached.incrementAndGet());
+        Runnable callOnce = () -> {
+            var reply = new CompletableFuture<Reply>();
+            Call call = new Call(context(gateway, Duration.ofMinutes(1)), 0, new byte[0]);
+            int before = reached.get();
+            gateway.loop().execute(() -> gateway.dependency(Tier.PRICING).call(call, reply::complete));
+            await().pollInSameThread()
+                    .pollInterval(Duration.ofNanos(1_000))
+                    .until(() -> reply.isDone() || reached.get() > before);
+        };
+        await().until(() -> {
+            callOnce.run();
+            return reached.get() > 0;
+        });
+
+        IntStream.range(0, 300).forEach(_ -> callOnce.run());
+
+        assertThat(reached).hasValue(1);
+    }
+
+    @Test
     void aNodeWithAnotherSecretIsNotCalled() {
         byte[] other = new byte[32];
         other[0] = 1;

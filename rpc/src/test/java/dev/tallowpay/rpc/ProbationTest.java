@@ -1,0 +1,56 @@
+package dev.tallowpay.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProbationTest {
+    private static final long SLOW = Duration.ofMillis(200).toNanos();
+    private static final long LATER = Duration.ofSeconds(10).toNanos();
+
+    private final Probation probation = new Probation(0);
+
+    @Test
+    void aPeerThatAnswersSlowlyKeepsToOneCallHoweverManyItAnswers() {
+        answer(5_000, SLOW);
+
+        assertThat(allowedAtOnce(LATER)).isEqualTo(1);
+    }
+
+    @Test
+    void promptAnswersEarnMoreAndASlowOneCostsHalf() {
+        answer(320, 0);
+        assertThat(allowedAtOnce(LATER)).isEqualTo(41);
+
+        answer(1, SLOW);
+        assertThat(allowedAtOnce(LATER)).isEqualTo(21);
+    }
+
+    @Test
+    void aPeerThatHasPassedIsNotBoundAgainByAHiccup() {
+        answer(2_000, 0);
+        answer(100, SLOW);
+
+        assertThat(probation.allowsAnother(100_000, LATER)).isTrue();
+    }
+
+    @Test
+    void itEndsEvenIfEveryAnswerIsSlow() {
+        answer(100, SLOW);
+
+        assertThat(probation.allowsAnother(100_000, Duration.ofMinutes(1).toNanos()))
+                .isTrue();
+    }
+
+    private void answer(int times, long excessNanos) {
+        IntStream.range(0, times).forEach(_ -> probation.answered(excessNanos));
+    }
+
+    private long allowedAtOnce(long now) {
+        return IntStream.range(0, 1_000)
+                .filter(inFlight -> probation.allowsAnother(inFlight, now))
+                .count();
+    }
+}

@@ -24,12 +24,27 @@ final class UsualRate {
     private final double[] rates = new double[PERIODS];
     private long periods;
     private double median;
+    private boolean begun;
     private long periodFrom;
     private double count;
     private double troubled;
+    private boolean undercounted;
+    private double latest;
+    private double sustained;
+
+    UsualRate() {}
+
+    /** Starts as if traffic had long been at this rate. */
+    UsualRate(double perSecond) {
+        Arrays.fill(rates, perSecond);
+        periods = PERIODS;
+        median = perSecond;
+        latest = perSecond;
+    }
 
     void record(long now, double weight) {
-        if (periods == 0 && count == 0) {
+        if (!begun) {
+            begun = true;
             periodFrom = now;
         } else if (now - periodFrom >= PERIOD_NANOS && count >= LEAST_COUNT) {
             endPeriod(now);
@@ -45,6 +60,16 @@ final class UsualRate {
         troubled++;
     }
 
+    /** Says that some of the present traffic cannot be seen, so that it is no sign of a lower rate. */
+    void undercounted() {
+        undercounted = true;
+    }
+
+    /** The lower of the last two periods' rates. It follows growth sooner than the median does, and ignores one burst. */
+    double sustained() {
+        return sustained;
+    }
+
     double perSecond(long now) {
         // Whoever asks has usually just been counted, which at low rates would inflate the answer.
         return periods > 0 ? median : Math.max(0, count - 1) * 1e9 / Math.max(SHORTEST_SPAN_NANOS, now - periodFrom);
@@ -53,7 +78,8 @@ final class UsualRate {
     private void endPeriod(long now) {
         double rate = count * 1e9 / (now - periodFrom);
         boolean clearlyLower = rate < median - 3 * Math.sqrt(median);
-        if (periods < LEAST_PERIODS || troubled <= TROUBLED_PART * count || clearlyLower) {
+        boolean telling = undercounted ? rate > median : troubled <= TROUBLED_PART * count || clearlyLower;
+        if (periods < LEAST_PERIODS || telling) {
             rates[(int) (periods++ % PERIODS)] = rate;
             double[] sorted = Arrays.copyOf(rates, (int) Math.min(periods, PERIODS));
             Arrays.sort(sorted);
@@ -62,5 +88,8 @@ final class UsualRate {
         periodFrom = now;
         count = 0;
         troubled = 0;
+        undercounted = false;
+        sustained = Math.min(latest, rate);
+        latest = rate;
     }
 }

@@ -66,6 +66,38 @@ class SurgeHoldTest {
         assertThat(held).isZero();
     }
 
+    @Test
+    void aHiccupOfTheCallersCostsFewOfThemTheirTurn() {
+        run(t -> 20_000, () -> arriveAfterAnyHiccup(10, 10.2));
+        assertThat(held).isLessThan(1400);
+    }
+
+    @Test
+    void aHiccupDuringAClimbHoldsLittleMoreThanItsOwnBunch() {
+        run(t -> 2000 * Math.min(t + 1, 12), () -> arriveAfterAnyHiccup(11, 11.2));
+        assertThat(held).isLessThan((int) (0.3 * 24_000));
+    }
+
+    @Test
+    void aClimbAfterAPauseIsNotHeldAtTheRateOfTheWorkBefore() {
+        run(t -> t < 4 ? 2000 : 300 * Math.min(Math.max(t - 5, 1), 10), () -> arriveUnlessWithin(4, 6));
+        assertThat(passed[16]).isGreaterThan(2850);
+    }
+
+    @Test
+    void aSilenceIsNotHeldAtTheRateOfWorkThatEndedLongAgo() {
+        run(t -> t < 4 ? 4000 : t < 21 ? 1000 : 2000, () -> {
+            if (!within(4, 5)) {
+                arriveUnlessWithin(19, 21);
+            }
+        });
+        assertThat(passed[21]).isLessThan(1150);
+    }
+
+    private void arriveAfterAnyHiccup(double from, double to) {
+        time.after(within(from, to) ? to - time.seconds() : 0, () -> arrive(time.nanos()));
+    }
+
     private boolean within(double from, double to) {
         return time.seconds() >= from && time.seconds() < to;
     }

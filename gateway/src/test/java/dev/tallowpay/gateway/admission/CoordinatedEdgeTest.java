@@ -119,6 +119,24 @@ class CoordinatedEdgeTest {
         assertThat(Arrays.stream(bench.forwarded, 115, 135).sum()).isGreaterThan((int) (0.95 * 2 * 2 * PER_GATEWAY));
     }
 
+    /** The first hiccup is made up at once, so the second begins a new hold. */
+    @Test
+    void aSecondHiccupAtOneGatewayIsHeldAtTheRateOfBoth() {
+        var bench = new EdgeBench(2);
+        firstAttempts(bench, 2, (gateway, at) -> {
+            long phase = at % (2 * SECOND);
+            boolean hit = gateway == 0 && at > 10 * SECOND && at < 20 * SECOND && phase < SECOND / 5;
+            bench.after(Duration.ofNanos(hit ? SECOND / 5 - phase : 0), () -> sendFirst(bench, gateway));
+        });
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        for (int from = 103; from < 200; from += 20) {
+            assertThat(Arrays.stream(bench.forwarded, from, from + 10).sum())
+                    .isGreaterThan((int) (0.9 * 2 * PER_GATEWAY));
+        }
+    }
+
     private void firstAttempts(EdgeBench bench, int gateways, BiConsumer<Integer, Long> travel) {
         bench.after(Duration.ofNanos((long) (random.nextExponential() * SECOND / (PER_GATEWAY * gateways))), () -> {
             organic[(int) (bench.nanos() * 10 / SECOND)]++;

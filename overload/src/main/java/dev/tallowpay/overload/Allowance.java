@@ -1,0 +1,101 @@
+package dev.tallowpay.overload;
+
+import dev.tallowpay.overload.SurgeHold.Rank;
+import java.time.Duration;
+
+/** What one server may pass on during a {@link SurgeHold}, and who gets the last of it. Not thread-safe. */
+final class Allowance {
+    /** The most that is passed on for each request of the usual rate. The rest of the bound is slack. */
+    private static final double CEILING = 1.17;
+
+    private static final double BOUND = 1.2;
+
+    /** A window's organic requests may fall short of the usual rate by this many standard deviations. */
+    private static final double CHANCE = 4;
+
+    /** The bound is judged over this span, or over {@link #LEAST_WINDOW} requests if that takes longer. */
+    private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final double LEAST_WINDOW = 1000;
+
+    /** Late copies come at once after a silence, except from callers who first wait for a connection. */
+    private static final long STRAGGLING_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** No shorter than the shortest silence, so that an earlier window has room for what is lent within it. */
+    private static final long LENDING_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Trickle tokens;
+
+    /** Until when requests that are not new may well be among those that look it. */
+    private long doubtUntil;
+
+    private double usual;
+    private double share;
+    private long lendingFrom;
+    private int lent;
+
+    Allowance(long now) {
+        tokens = new Trickle(0, Double.MAX_VALUE, now);
+        doubtUntil = now;
+        lendingFrom = now - 2 * WINDOW_NANOS;
+    }
+
+    /** Sets the usual rate of all the servers, and this one's share of it. */
+    void divide(double usualPerSecond, double ownShare, long now) {
+        usual = usualPerSecond;
+        share = ownShare;
+        adjust(now);
+    }
+
+    void afterSilence(long now) {
+        doubtUntil = now + STRAGGLING_NANOS;
+    }
+
+    /** The bunch that ends a silence here may have the next second's room for retries at once: it may be a mere hiccup. */
+    void lend(long now) {
+        if (!repaying(now)) {
+            lendingFrom = now;
+            lent = 0;
+        }
+    }
+
+    void doubt(long now) {
+        doubtUntil = now + Math.max(WINDOW_NANOS, doubtUntil - now);
+    }
+
+    boolean take(Rank rank, long now) {
+        if (tokens.tryTake(now, rank.keptPart())) {
+            return true;
+        }
+        if (rank == Rank.RETRY) {
+            return false;
+        }
+        doubt(now);
+        boolean lends = now - lendingFrom < LENDING_NANOS && lent + 1 < share * (total(now) - usual - Math.sqrt(usual));
+        lent += lends ? 1 : 0;
+        adjust(now);
+        return lends;
+    }
+
+    boolean has(Rank rank, long now) {
+        return tokens.has(now, rank.keptPart());
+    }
+
+    private void adjust(long now) {
+        double rate = share * total(now);
+        tokens.adjust(Math.max(0, rate - (repaying(now) ? lent : 0)), Math.sqrt(rate), now);
+    }
+
+    private boolean repaying(long now) {
+        return now - lendingFrom < WINDOW_NANOS + LENDING_NANOS;
+    }
+
+    /** Requests that are surely new are their own base, so there chance widens the room and does not narrow it. */
+    private double total(long now) {
+        double deviation = 1 / Math.sqrt(Math.max(LEAST_WINDOW, usual));
+        return usual
+                * (now - doubtUntil > 0
+                        ? CEILING * (1 + deviation)
+                        : Math.min(CEILING, BOUND * (1 - CHANCE * deviation)));
+    }
+}

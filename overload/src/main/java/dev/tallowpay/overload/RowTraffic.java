@@ -1,0 +1,161 @@
+package dev.tallowpay.overload;
+
+import dev.tallowpay.overload.SurgeHold.Report;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The traffic of a row of servers that callers move between, as one of them knows it. Failing over does not change the
+ * total, so that is the rate which is learned. Not thread-safe.
+ */
+final class RowTraffic {
+    private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Servers that were silent together come back together, and have heard from each other after this long. */
+    private static final long INTRODUCTION_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A server that has been absent for longer is not expected back. */
+    private static final long GONE_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private record Heard(Report report, long at) {
+        boolean fresh(long now) {
+            return now - at <= FRESH_NANOS;
+        }
+
+        boolean absentFor(long nanos, long now) {
+            return report.usual() > 0 && now - at > nanos;
+        }
+    }
+
+    private final Map<Integer, Heard> others = new HashMap<>();
+    private UsualRate usual = new UsualRate();
+    private int expected = 1;
+    private long expectedUntil;
+    private long arrivals;
+    private int unreported;
+    private int unreportedLive;
+    private long reportedAt;
+    private long introducedAt;
+
+    /** As last reported, so that all servers divide the total by the same figures. */
+    private double demand;
+
+    private double ownPart = 1;
+
+    RowTraffic(long now) {
+        reportedAt = now;
+        introducedAt = now;
+        expectedUntil = now;
+    }
+
+    /** Counts a request here. A stale one is about to be dropped, and claims no part of the total. */
+    void arrived(boolean stale, long now) {
+        unreported++;
+        unreportedLive += stale ? 0 : 1;
+        count(1, now);
+    }
+
+    void heard(int server, Report report, long now) {
+        others.put(server, new Heard(report, now));
+        count(report.arrivals(), now);
+    }
+
+    private void count(int requests, long now) {
+        arrivals += requests;
+        usual.record(now, requests);
+    }
+
+    /** Call it once in each period of reports. */
+    void review(boolean silentHere, long now) {
+        if (unreported > 0) {
+            double latest = unreportedLive * 1e9 / Math.max(SurgeHold.REPORT_PERIOD.toNanos() / 2, now - reportedAt);
+            demand = demand == 0 ? latest : (demand + latest) / 2;
+        }
+        others.values().removeIf(heard -> now - heard.at > GONE_NANOS);
+        expected = now - expectedUntil > 0 ? 1 : expected;
+        boolean absence = expected > 1 + others.size()
+                || others.values().stream().anyMatch(heard -> heard.absentFor(SilenceWatch.PAUSE_NANOS, now));
+        if (absence || silentHere) {
+            usual.undercounted();
+        }
+        ownPart = absence && demand > 0 ? Math.min(1, perSecond(now) / servers() / demand) : 1;
+    }
+
+    boolean hasNews() {
+        return unreported > 0;
+    }
+
+    /** Gives what has come since the last report. */
+    Report report(boolean watching, long silenceNanos, long now) {
+        var report = new Report(unreported, demand, watching ? perSecond(now) / servers() : 0, silenceNanos);
+        unreported = 0;
+        unreportedLive = 0;
+        reportedAt = now;
+        return report;
+    }
+
+    /** This server is back from a silence. Until it knows better, it takes all to be as they were. */
+    void rejoin(double total, long now) {
+        demand = total / servers();
+        introducedAt = now + INTRODUCTION_NANOS;
+    }
+
+    /** For a new process, which has heard from nobody. */
+    void expect(int servers, long until) {
+        expected = servers;
+        expectedUntil = until;
+    }
+
+    /** Forgets what a disturbance has made of the rate. */
+    void settleAt(double perSecond) {
+        usual = new UsualRate(perSecond);
+    }
+
+    /** The usual rate of all the servers together, or what it has just grown to. */
+    double perSecond(long now) {
+        return Math.max(usual.perSecond(now), usual.sustained());
+    }
+
+    double sustainedPerSecond() {
+        return usual.sustained();
+    }
+
+    /** All that have come, with an estimate for the time since each server's report. */
+    double arrivals(long now) {
+        return arrivals
+                + others.values().stream()
+                        .filter(heard -> heard.fresh(now))
+                        .mapToDouble(heard -> heard.report.demand() * (now - heard.at) / 1e9)
+                        .sum();
+    }
+
+    boolean anotherJustFellSilent(long now) {
+        long pause = SilenceWatch.PAUSE_NANOS;
+        return others.values().stream()
+                .anyMatch(heard -> heard.absentFor(pause, now) && !heard.absentFor(2 * pause, now));
+    }
+
+    /** This server's share of a total, by demand. */
+    double shareOf(double total, long now) {
+        double theirs = 0;
+        int unheard = servers() - 1;
+        for (Heard heard : others.values()) {
+            if (heard.fresh(now)) {
+                theirs += heard.report.demand();
+                unheard--;
+            }
+        }
+        theirs += now - introducedAt < 0 ? unheard * total / servers() : 0;
+        return theirs == 0 ? 1 : demand / (demand + theirs);
+    }
+
+    /** How much of the traffic here is this server's own, and will not leave when an absent one is back. */
+    double ownPart() {
+        return ownPart;
+    }
+
+    int servers() {
+        return Math.max(expected, 1 + others.size());
+    }
+}

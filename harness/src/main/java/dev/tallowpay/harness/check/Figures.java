@@ -32,6 +32,8 @@ record Figures(RunRecord run, Timeline timeline, WorkLog work) {
                 amplification.byTier(ratios -> ratios.windows.stream()
                         .mapToDouble(window -> Math.ceil(window.ratio() * 1e3 - 1e-9) / 1e3)
                         .toArray()),
+                amplification.byTier(ratios ->
+                        ratios.windows.stream().mapToInt(Ratios.Window::to).toArray()),
                 byTier(this::limits),
                 latencies(50),
                 latencies(99));

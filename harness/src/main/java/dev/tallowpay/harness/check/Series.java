@@ -9,6 +9,7 @@ import java.util.Map;
  * @param attemptsPerS attempts sent to each tier
  * @param organicCallsPerS the calls that organic requests would make to each tier without faults
  * @param amplification the ratio that the promise judges, for the window that starts with each step
+ * @param windowEnds the step at which each of those windows ends; light traffic widens them
  * @param concurrencyLimit the sum of the limits that each tier's nodes keep
  * @param timeoutsPerS attempts that ended {@code unknown} or without an answer
  * @param p50Ms of good answers; 0 for a step without any
@@ -23,6 +24,7 @@ public record Series(
         Map<String, double[]> attemptsPerS,
         Map<String, double[]> organicCallsPerS,
         Map<String, double[]> amplification,
+        Map<String, int[]> windowEnds,
         Map<String, double[]> concurrencyLimit,
         @JsonProperty("p50_ms") double[] p50Ms,
         @JsonProperty("p99_ms") double[] p99Ms) {}

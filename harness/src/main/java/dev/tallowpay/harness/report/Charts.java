@@ -6,6 +6,7 @@ import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** The charts that a run has, wherever they are shown. */
@@ -27,11 +28,11 @@ final class Charts {
         return new Chart("Goodput per second", run, lines, axis, "", null);
     }
 
-    /** Each 1 s window is drawn at its end, so that no effect appears before its cause. */
+    /** Each window is drawn at its end, so that no effect appears before its cause. */
     static Chart amplification(Report run) {
-        int window = (int) Math.round(1 / run.series().stepS());
         List<Line> lines = byTier(run.series().amplification()).stream()
-                .map(line -> line.delayed(window))
+                .map(line -> line.movedTo(
+                        Objects.requireNonNull(run.series().windowEnds().get(line.label()))))
                 .toList();
         return Chart.linear("Attempts per request", run, lines, "x", AMPLIFICATION_LIMIT);
     }

@@ -25,8 +25,16 @@ record Line(String label, String style, double[] values, boolean keepPeaks) {
         return with(i -> values[i] == 0 ? Double.NaN : values[i]);
     }
 
-    Line delayed(int steps) {
-        return with(i -> i < steps ? Double.NaN : values[i - steps]);
+    /** Each value at a later step, and held until the next. Of those that meet at one step, the highest is shown. */
+    Line movedTo(int[] steps) {
+        double[] moved = new double[values.length];
+        Arrays.fill(moved, Double.NaN);
+        for (int i = 0; i < values.length; i++) {
+            int step = Math.min(steps[i], values.length - 1);
+            moved[step] = moved[step] > values[i] ? moved[step] : values[i];
+        }
+        Arrays.setAll(moved, i -> i > 0 && Double.isNaN(moved[i]) ? moved[i - 1] : moved[i]);
+        return with(i -> moved[i]);
     }
 
     private Line with(IntToDoubleFunction value) {

@@ -148,13 +148,13 @@ public final class ReportPage {
                 figure("Warm p99.9", Text.millis(run.p999Ms())),
                 figure("Server CPU a request", Text.count(run.serverCpuUsPerRequest()) + " µs"),
                 figure("Writes left unknown", Text.format("%.3f%%", 100 * run.unknownShare())),
-                figure("Raw gateway ratio", Text.ratio(run.rawGatewayAmplification())),
+                figure("Amplification by all clients", Text.ratio(run.rawGatewayAmplification())),
                 figure("Real connections", Text.count((double) run.connections())),
                 figure("Generator lag, p99", Text.millis(run.generatorLagP99Ms())),
                 figure("Generator CPU an attempt", Text.count(run.generatorCpuUsPerAttempt()) + " µs"));
         Stream<Html> background = run.backgroundCalls().entrySet().stream()
                 .map(calls ->
-                        figure("Sent for " + calls.getKey().replace('_', ' '), Text.count((double) calls.getValue())));
+                        figure("Calls for " + calls.getKey().replace('_', ' '), Text.count((double) calls.getValue())));
         return Html.of("<dl>%s</dl>", Html.join(Stream.concat(fixed, background)));
     }
 

@@ -4,6 +4,7 @@ import dev.tallowpay.rpc.Tier;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -28,11 +29,11 @@ final class Spread {
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .toList();
         // Followers take no calls, so the mean is of the nodes that took any.
-        double mean = nodes.stream()
+        LongSummaryStatistics inUse = nodes.stream()
                 .mapToLong(Map.Entry::getValue)
                 .filter(calls -> calls > 0)
-                .average()
-                .orElse(0);
+                .summaryStatistics();
+        double mean = inUse.getAverage();
         if (mean == 0) {
             return Html.EMPTY;
         }
@@ -44,8 +45,13 @@ final class Spread {
                     i, 100 - height, height, nodes.get(i).getKey(), nodes.get(i).getValue());
         }));
         return Html.of(
-                "<figure><figcaption><b>%s</b> <span>busiest %s the mean</span></figcaption>"
+                "<figure><figcaption><b>%s</b> <span>busiest: %s the mean of %s in use</span></figcaption>"
                         + "<svg class='bars %s' viewBox='0 0 %s 100' preserveAspectRatio='none'>%s</svg></figure>",
-                tier.label(), Text.ratio(most / mean), tier.label(), Math.max(MIN_SLOTS, nodes.size()), bars);
+                tier.label(),
+                Text.ratio(most / mean),
+                inUse.getCount(),
+                tier.label(),
+                Math.max(MIN_SLOTS, nodes.size()),
+                bars);
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,24 @@ class ReportPagesTest {
     }
 
     @Test
+    void aWidenedWindowIsDrawnAtItsEnd() throws IOException {
+        double[] drawn = Charts.amplification(run("naive", "stall", 100))
+                .lines()
+                .getFirst()
+                .values();
+
+        assertThat(drawn[29]).isNaN();
+        assertThat(drawn).containsSequence(Double.NaN, 0, 1, 2);
+    }
+
+    @Test
+    void aMovedLineKeepsItsPeaksAndHasNoGaps() {
+        Line line = Line.peaks("", "", new double[] {1, 9, 2, 3, 7, 4});
+
+        assertThat(line.movedTo(new int[] {1, 1, 1, 4, 6, 6}).values()).containsExactly(Double.NaN, 9, 9, 9, 3, 7);
+    }
+
+    @Test
     void aShareIsNeverRoundedUpToAll() {
         assertThat(Text.share(0.99999)).isEqualTo("99.9%");
     }
@@ -94,14 +113,15 @@ class ReportPagesTest {
                                "measured": "9.5x", "evidence": [%4$s]}],
                  "series": {"step_s": 0.1, "offered_per_s": %5$s, "goodput_per_s": %5$s, "refusals_per_s": %5$s,
                             "timeouts_per_s": %5$s, "p50_ms": %5$s, "p99_ms": %5$s, "attempts_per_s": %6$s,
-                            "amplification": %6$s, "concurrency_limit": %6$s}}
+                            "amplification": %6$s, "window_ends": %7$s, "concurrency_limit": %6$s}}
                 """.formatted(
                         policy,
                         json(name),
                         json("replay " + name),
                         json("evidence of " + name),
                         json(values),
-                        json(Map.of("ledger", values)));
+                        json(Map.of("ledger", values)),
+                        json(Map.of("ledger", IntStream.range(30, 30 + steps).toArray())));
         return Json.MAPPER.readValue(json, Report.class);
     }
 

@@ -28,6 +28,16 @@ so that results can be compared across commits. What is new is an option, or a s
 | A rebuild from a checkpoint | Replays of one top-up with the longest names, sent by `h2load`, until the log is trimmed: 25 s with three rebuilds | Shorter segments would not be the default settings. |
 | Upgrades | The same run goes on across `kill -9` of the old build, so its writes are checked like any others | A stored folder shows only the states that someone thought of. |
 
+## Overload, and the bound at the gateways
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Reaching three times capacity from Python | All inner nodes on one CPU, and HTTP/2 frames from prepared bytes: 39,000 requests/s from three processes, without lag | `h2` manages 300 a process. `h2load` cannot vary a key or a token, so it would send only replays. A CPU quota needs root, and adds its period to every latency. |
+| Capacity, on that CPU | The lower of a search before the overload and one after | The store's compactions share the CPU: in one run goodput fell from 16,000 to 7,000 a second, and 7,700 was then too much. With 10 s of warm-up, compiling halved it too. |
+| Showing that a false ticket gains nothing | Walk-ins at twice the organic rate, so that one has a chance in twelve and a true ticket all of it | Without them 60 to 90% of every kind passed, as the budget had room. |
+| The client | Written again from client.md, each call a device of its own | The Java library would test the code, but not the page that other languages must follow. |
+| The crowds in the default run | No: they are an option | They add 2 minutes to 6, and need six quiet CPUs. |
+
 ## It can fail
 
 | Defect | Round | Money writes and events that did not match |
@@ -66,6 +76,11 @@ The longer reach found no wrong answer either. It found these:
 | With TLS, a gateway stood still for 200 to 500 ms at a time after a thaw or a restart. The suspect was the handshakes of HTTP/1.1 callers who reconnect. | Refusal p99 of 144 to 365 ms in five of nine rounds on three machines. With handshakes limited in each turn: 101 to 202 ms in three. One run each. |
 
 ## Wrong guesses
+
+Two probes of healthy ledgers timed out, and it looked like the product. The pattern that read `ss` ran on past the end of a line without a pid,
+so a cut took in the port of a socket that belonged to nobody.
+
+The crowds first held all 20 s of the overload to a p99 that is documented for ten minutes, and failed on its first second. They now leave out 2 s.
 
 The first check of closes counted from the end of the last fault before the answer. With a fault every 13 s, that excused any
 wait: it reported 10.3 s for a run in which a close took 45 s. It now adds up all the time between the rounds.

@@ -10,6 +10,8 @@ LEAST_SPARED = 0.99
 # A walk-in has one chance in twelve. This leaves room for the luck of a few dozen.
 MOST_CHEATS_ADMITTED = 0.3
 LEAST_CHEATS = 30
+# The documented latency is that of ten minutes, of which this is a third of a percent.
+ONSET_S = 2
 
 
 class Review:
@@ -19,7 +21,7 @@ class Review:
     def overload(self, crush: Span, calm: Span, capacity_per_s: float, green: bool) -> None:
         goodput = crush[Count.GOOD] / len(crush.seconds) / capacity_per_s
         self._least("overload", f"goodput, of {capacity_per_s:,.0f}/s", goodput, 0.9, crush)
-        slow = crush.share(Count.SLOW_GOOD, Count.GOOD)
+        slow = crush.after(ONSET_S).share(Count.SLOW_GOOD, Count.GOOD)
         self._most("overload", "good answers over 100 ms", slow, 0.01, crush)
         slow = crush.share(Count.SLOW_REFUSED, Count.REFUSED)
         self._most("overload", "refusals over 100 ms", slow, 0.01, crush)

@@ -62,7 +62,7 @@ async def _takings(caller: Caller) -> int:
 
 
 def _capacity_per_s(flood: Flood) -> float:
-    """The highest rate with 99% good answers, going up until three in a row have had fewer."""
+    """The highest rate with at most 1% refused and 100 ms of backlog, until three in a row miss."""
     rate, held, misses = 3000.0, 0.0, 0
     while misses < 3:
         span = flood.offer(1, {Stream.CHECKOUT: rate})

@@ -3,10 +3,10 @@ package dev.tallowpay.ledger;
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.api.Backlog;
-import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Pull;
 import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
@@ -30,6 +30,7 @@ final class Relay {
 
     private final Loop loop;
     private final Background store;
+    private final Courier courier;
     private final int source;
     private final int rank;
     private final Counter delivered;
@@ -44,9 +45,10 @@ final class Relay {
     private long lagMillis;
     private long backlog;
 
-    Relay(Loop loop, Background store, int source, int rank, Counter delivered) {
+    Relay(Loop loop, Background store, Courier courier, int source, int rank, Counter delivered) {
         this.loop = loop;
         this.store = store;
+        this.courier = courier;
         this.source = source;
         this.delivered = delivered;
         this.rank = rank;
@@ -56,6 +58,10 @@ final class Relay {
     /** Whether, at the last pull, the source had not lately heard from a relay of a lower rank. */
     boolean firstInLine() {
         return firstInLine;
+    }
+
+    boolean pulling() {
+        return pulling;
     }
 
     /** As of the last pull. */
@@ -72,17 +78,22 @@ final class Relay {
             return;
         }
         pulling = true;
+        courier.expect();
         Pull.Builder pull = Pull.newBuilder().setLeaseMillis(LEASE_MILLIS).setRank(rank);
         delivering.stream().forEach(pull::addSkipDestinations);
         store.ask(
                 source,
                 StoreRequest.newBuilder().setPull(pull),
                 answer -> pulled(answer.getPulled()),
-                _ -> pulling = false);
+                _ -> pullEnded());
+    }
+
+    private void pullEnded() {
+        pulling = false;
+        courier.handedIn();
     }
 
     private void pulled(Pulled pulled) {
-        pulling = false;
         firstInLine = !pulled.getOutranked();
         lagMillis = 0;
         backlog = 0;
@@ -97,26 +108,26 @@ final class Relay {
         for (Parcel parcel : pulled.getParcelsList()) {
             deliver(parcel, waiting.getOrDefault(parcel.getDestination(), 0L) > parcel.getSendsCount());
         }
+        pullEnded();
     }
 
     private void deliver(Parcel parcel, boolean moreBehind) {
         int destination = parcel.getDestination();
         delivering.set(destination);
-        store.ask(
-                destination,
-                StoreRequest.newBuilder().setDeliver(Deliver.newBuilder().addParcels(parcel)),
-                answer -> {
+        courier.take(
+                parcel,
+                receipt -> {
                     delivering.clear(destination);
                     delivered.inc(parcel.getSendsCount());
                     moreBehindReceipts |= moreBehind;
-                    collect(answer.getReceipts());
+                    collect(receipt);
                 },
-                _ -> delivering.clear(destination));
+                () -> delivering.clear(destination));
     }
 
-    private void collect(Receipts arrived) {
+    private void collect(Receipt receipt) {
         boolean first = receipts.getReceiptsCount() == 0;
-        receipts.mergeFrom(arrived);
+        receipts.addReceipts(receipt);
         if (delivering.isEmpty()) {
             acknowledge();
         } else if (first) {

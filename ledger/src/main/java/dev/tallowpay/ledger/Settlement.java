@@ -2,6 +2,7 @@ package dev.tallowpay.ledger;
 
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Tier;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -14,7 +15,10 @@ import java.util.List;
  * Decides how often this ledger looks into each shard's outbox. For each shard the ledgers stand in a
  * line. The first looks often, the next two almost as often, and the rest now and then; the store's
  * leases keep them from carrying the same parcel. The shard tells each whether anyone ahead of it is
- * still looking, and one that has nobody ahead looks often. So any one survivor keeps money moving.
+ * still looking, and one that has nobody ahead looks often.
+ *
+ * <p>A ledger that is near the front of no line is a spare. It looks only into its home shard, so it needs three links
+ * and sleeps between looks, until it finds nobody ahead of it there. So any one survivor keeps money moving.
  */
 final class Settlement {
     private static final Duration TICK = Duration.ofMillis(100);
@@ -22,13 +26,15 @@ final class Settlement {
     private static final int BACKUP_TICKS = 3;
     private static final int WATCHERS = 3;
 
-    /** All the other ledgers together look into an outbox about once in this many ticks. */
+    /** The ledgers whose home it is together look into an outbox about once in this many ticks. */
     private static final int SWEEP_TICKS = 5;
 
-    private record Duty(Relay relay, int rank, int usualTicks) {
-        boolean dueAt(long tick) {
-            // The rank spreads the slow lookers over their period.
-            return (tick + (long) rank * SWEEP_TICKS) % (relay.firstInLine() ? OFTEN_TICKS : usualTicks) == 0;
+    /** A spare can be first for a moment, after an election or a pause of all ledgers. */
+    private static final int TICKS_TO_CALL_IN = 10;
+
+    private record Duty(Relay relay, int rank, int usualTicks, int phase) {
+        long ticksUntilDue(long tick) {
+            return Math.floorMod(-tick - phase, relay.firstInLine() ? OFTEN_TICKS : usualTicks);
         }
 
         /** Whether the relay's last pull is recent enough to report. */
@@ -38,9 +44,12 @@ final class Settlement {
     }
 
     private final List<Duty> duties = new ArrayList<>();
+    private final Loop loop;
+    private final int home;
     private final Gauge lagSeconds;
     private final Gauge backlogSends;
     private long ticks;
+    private long ticksWatching;
     private boolean stopped;
 
     Settlement(Node node) {
@@ -60,16 +69,27 @@ final class Settlement {
         int shards = node.roster().shards();
         int lanes = node.roster().lanes();
         int ledgers = node.roster().tier(Tier.LEDGER).size();
+        int self = node.self().index();
+        loop = node.loop();
+        home = self % shards;
         Background store = new Background(node, Flow.SETTLEMENT);
+        Courier courier = new Courier(loop, store);
         // With one shard every credit is made at once, and there is no outbox.
         for (int shard = 0; shards > 1 && shard < shards; shard++) {
             // The line starts where the shard's lane does: that ledger is warm, and its parcels share their writes.
-            int rank = Math.floorMod(node.self().index() - shard % lanes * ledgers / lanes, ledgers);
-            int usualTicks = rank < WATCHERS ? BACKUP_TICKS : SWEEP_TICKS * (ledgers - WATCHERS);
-            duties.add(new Duty(new Relay(node.loop(), store, shard, rank, delivered), rank, usualTicks));
+            int rank = Math.floorMod(self - shard % lanes * ledgers / lanes, ledgers);
+            Relay relay = new Relay(loop, store, courier, shard, rank, delivered);
+            if (rank < WATCHERS) {
+                duties.add(new Duty(relay, rank, BACKUP_TICKS, rank));
+            } else if (shard == home) {
+                duties.add(new Duty(
+                        relay, rank, SWEEP_TICKS * Math.ceilDiv(ledgers, shards), SWEEP_TICKS * (self / shards)));
+            } else {
+                duties.add(new Duty(relay, rank, SWEEP_TICKS * (ledgers - WATCHERS), SWEEP_TICKS * rank));
+            }
         }
         if (!duties.isEmpty()) {
-            node.loop().every(TICK, this::tick);
+            rest(1);
         }
     }
 
@@ -93,17 +113,26 @@ final class Settlement {
         stopped = true;
     }
 
+    private void rest(long length) {
+        ticks += length;
+        loop.after(TICK.multipliedBy(length), this::tick);
+    }
+
     private void tick() {
         if (stopped) {
             return;
         }
-        ticks++;
-        for (Duty duty : duties) {
-            if (duty.dueAt(ticks)) {
+        ticksWatching = duties.stream().anyMatch(Duty::watcher) ? ticksWatching + 1 : 0;
+        for (int shard = 0; shard < duties.size(); shard++) {
+            Duty duty = duties.get(shard);
+            boolean concerned = shard == home || duty.watcher() || ticksWatching > TICKS_TO_CALL_IN;
+            if (ticksWatching == TICKS_TO_CALL_IN || (concerned && duty.ticksUntilDue(ticks) == 0)) {
                 duty.relay().pull();
             }
         }
         lagSeconds.set(lagMillis() / 1e3);
         backlogSends.set((double) backlog());
+        Duty atHome = duties.get(home);
+        rest(ticksWatching > 0 || atHome.relay().pulling() ? 1 : 1 + atHome.ticksUntilDue(ticks + 1));
     }
 }

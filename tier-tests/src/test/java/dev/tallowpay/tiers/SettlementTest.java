@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -102,6 +104,43 @@ class SettlementTest {
                     .as("a shard, a second")
                     .isBetween(5, 14);
             assertThat(world.served(StoreRequest.KindCase.ACKNOWLEDGE)).isZero();
+        }
+    }
+
+    @Test
+    void aSpareLedgerLooksIntoOneShardOnly() throws IOException {
+        try (World world = new World(1, 1, 40, 4)) {
+            Set<Integer> shardsAskedBySpare = new HashSet<>();
+            world.onServed = (call, request) -> {
+                // Lines start at every tenth ledger, so these are the ranks of ledger 5.
+                if (request.hasPull() && (request.getPull().getRank() + 10 * call.shard()) % 40 == 5) {
+                    shardsAskedBySpare.add(call.shard());
+                }
+            };
+            world.time.pass(Duration.ofMinutes(1));
+
+            assertThat(shardsAskedBySpare).containsExactly(1);
+        }
+    }
+
+    @Test
+    void aDestinationGetsOneDeliveryForEachLookOfTheFirstLedger() throws IOException {
+        // Eleven shards share one lane, and so one line.
+        try (World world = new World(1, 1, 3, 11)) {
+            String shopper = world.subjectOn(0, "shopper:s");
+            for (int step = 0; step < 200; step++) {
+                for (int source = 1; source <= 4; source++) {
+                    String operator = world.subjectOn(source, "operator:o");
+                    world.send(0, Calls.topUp(operator, "k" + step, shopper, 1), World.BUDGET, World::answer);
+                }
+                world.time.pass(Duration.ofMillis(20));
+            }
+            world.time.pass(PROMISE);
+
+            assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 800);
+            assertThat(world.served(StoreRequest.KindCase.DELIVER))
+                    .as("in 4 s, at five looks a second")
+                    .isLessThanOrEqualTo(25);
         }
     }
 

@@ -51,6 +51,8 @@ final class Outbox {
             bestRankSeenMillis = nowMillis;
         }
         Pulled.Builder pulled = Pulled.newBuilder().setOutranked(pull.getRank() > bestRank);
+        // A backup that took fresh sends would only split the first relay's parcels.
+        long leastAgeMillis = pulled.getOutranked() ? Integer.toUnsignedLong(pull.getLeaseMillis()) : 0;
         int bytes = 0;
         for (int i = 0; i < streams.size() && bytes < PULL_BYTES; i++) {
             int destination = turn;
@@ -58,6 +60,7 @@ final class Outbox {
             OutboxStream stream = streams.get(destination);
             if (stream.backlog() > 0
                     && !stream.isLeased(nowMillis)
+                    && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis
                     && !pull.getSkipDestinationsList().contains(destination)) {
                 Parcel parcel = Parcel.newBuilder()
                         .setSource(shard.number())

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.fence.LogClock;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
+import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.state.StateMachine;
 import java.time.Duration;
@@ -12,15 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when this replica takes requests, and when those that have gathered go to the followers. */
 final class Intake {
-    /**
-     * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced
-     * out: by this much for each request in the last one, up to a cap. A lone caller hardly waits, and a
-     * crowd shares the cost.
-     */
-    private static final long SPACING_PER_REQUEST_NANOS = 1_000_000;
-
-    private static final long MAX_SPACING_NANOS = 8_000_000;
-
     /** An entry that ends with the largest write must still fit into a message. */
     private static final int MAX_WRITE_BYTES = Messenger.MAX_BYTES / 2;
 
@@ -29,6 +21,7 @@ final class Intake {
     private final Writes writes;
     private final Reads reads;
     private final Backlog backlog;
+    private final RoundSpacing spacing;
     private final Loop loop;
     private final Runnable wake;
 
@@ -43,13 +36,14 @@ final class Intake {
     private boolean closed;
 
     /** {@code wake} asks for another call to {@link #startRound}. */
-    Intake(Raft raft, Applier applier, Writes writes, Reads reads, Backlog backlog, Loop loop, Runnable wake) {
+    Intake(Raft raft, Applier applier, Writes writes, Reads reads, Backlog backlog, Node node, Runnable wake) {
         this.raft = raft;
         this.applier = applier;
         this.writes = writes;
         this.reads = reads;
         this.backlog = backlog;
-        this.loop = loop;
+        this.spacing = new RoundSpacing(node.roster(), node.self());
+        this.loop = node.loop();
         this.wake = wake;
         nextRoundAt = loop.nanos();
     }
@@ -105,7 +99,7 @@ final class Intake {
         } else if (writes.canPropose() || reads.needRound()) {
             long now = loop.nanos();
             if (now - nextRoundAt >= 0 || writes.fillEntry()) {
-                nextRoundAt = now + Math.min(MAX_SPACING_NANOS, gathered * SPACING_PER_REQUEST_NANOS);
+                nextRoundAt = now + spacing.nanosAfter(gathered);
                 gathered = 0;
                 writes.propose(clock);
                 reads.beginRound();

@@ -83,7 +83,7 @@ public final class Replica implements Role {
         metrics = new ReplicaMetrics(node.metrics());
         Writes writes = new Writes(node, raft, backlog, metrics);
         reads = new Reads(raft, backlog);
-        intake = new Intake(raft, applier, writes, reads, backlog, loop, this::wake);
+        intake = new Intake(raft, applier, writes, reads, backlog, node, this::wake);
         delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::postEvenIfClosed);
         Path transfers = settings.dataDir().resolve("snapshots");
         Folders.delete(transfers);

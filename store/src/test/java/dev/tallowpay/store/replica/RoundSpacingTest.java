@@ -1,0 +1,41 @@
+package dev.tallowpay.store.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoundSpacingTest {
+    private static final long MILLI = 1_000_000;
+
+    @Test
+    void fortyShardsOnOneMachineTakeFiftyRoundsASecondEach() {
+        RoundSpacing spacing = spacing(120, index -> "127.0.0." + (1 + index));
+
+        assertThat(spacing.nanosAfter(1)).isEqualTo(20 * MILLI);
+        assertThat(spacing.nanosAfter(1_000)).isEqualTo(20 * MILLI);
+    }
+
+    @Test
+    void spreadOverMachinesTheyWaitOnlyForACrowd() {
+        RoundSpacing spacing = spacing(120, index -> "192.0.2." + index % 40);
+
+        assertThat(spacing.nanosAfter(1)).isEqualTo(MILLI);
+        assertThat(spacing.nanosAfter(1_000)).isEqualTo(8 * MILLI);
+    }
+
+    private static RoundSpacing spacing(int replicas, IntFunction<String> address) {
+        List<Peer> peers = IntStream.range(0, replicas)
+                .mapToObj(index -> new Peer(
+                        Tier.STORE, index, new InetSocketAddress(InetAddress.ofLiteral(address.apply(index)), 1)))
+                .toList();
+        return new RoundSpacing(new Roster(peers), peers.getFirst());
+    }
+}

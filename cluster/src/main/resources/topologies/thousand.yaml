@@ -1,7 +1,13 @@
-# 1,000 processes, for short runs on one large machine. Each node gets too few requests
-# to repay the optimising compiler, which would take a third of the CPU of starting.
+# 1,000 processes, for short runs on one large machine. journal/thousand.md has the measurements.
 opening_credit: 100_000_000
-gateway: {nodes: 160, heap_mib: 96, turn_pause: 4ms, jvm_flags: &quick ["-XX:TieredStopAtLevel=1"]}
-pricing: {nodes: 480, heap_mib: 96, turn_pause: 2ms, jvm_flags: *quick}
-ledger: {nodes: 240, heap_mib: 64, turn_pause: 2ms, jvm_flags: *quick}
-store: {nodes: 120, heap_mib: 192, turn_pause: 2ms, jvm_flags: *quick}
+gateway:
+  nodes: 160
+  heap_mib: 96
+  turn_pause: 4ms
+  jvm_flags: &flags
+    # Each node gets too few requests to repay the optimising compiler.
+    - -XX:TieredStopAtLevel=1
+    - -XX:+UseTransparentHugePages
+pricing: {nodes: 480, heap_mib: 96, turn_pause: 2ms, jvm_flags: *flags}
+ledger: {nodes: 240, heap_mib: 64, turn_pause: 2ms, jvm_flags: *flags}
+store: {nodes: 120, heap_mib: 192, turn_pause: 2ms, jvm_flags: *flags}

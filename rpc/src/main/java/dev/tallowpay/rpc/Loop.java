@@ -18,6 +18,18 @@ public interface Loop extends Clock, Executor {
     /** Runs the task with at least {@code period} between runs; it does not catch up after a pause. */
     void every(Duration period, Runnable task);
 
+    /**
+     * Runs the task whenever the clock reaches a multiple of {@code period} plus {@code phase}. The nodes of one machine
+     * share that clock, so what they send each other then costs each one wake-up. Beats are skipped in a pause.
+     */
+    default void onBeat(Duration period, Duration phase, Runnable task) {
+        long untilBeat = period.toNanos() - Math.floorMod(nanos() - phase.toNanos(), period.toNanos());
+        after(Duration.ofNanos(untilBeat), () -> {
+            task.run();
+            onBeat(period, phase, task);
+        });
+    }
+
     /** Runs the action once, when this turn has read all its input. This is where batches are sealed. */
     void atEndOfTurn(Runnable action);
 

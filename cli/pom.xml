@@ -77,7 +77,7 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <includeArtifactIds>rocksdbjni,netty-transport-native-epoll</includeArtifactIds>
+                  <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
                   <includes>**/libnetty*.so,librocksdbjni-linux64.so,librocksdbjni-linux-aarch64.so</includes>
                   <fileMappers>
                     <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>

@@ -14,6 +14,7 @@ import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.StoreRole;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a node together from its configuration: the links, its tier's code, and the admin port. */
 final class RunningNode {
@@ -49,7 +51,8 @@ final class RunningNode {
         Peer self = roster.tier(config.tier()).get(config.index());
         byte[] secret = Files.readAllBytes(config.linkSecret());
         NodeConfig.Tls tls = config.tls();
-        Function<Node, Role> tier = tierCode(config, self, assembly);
+        SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
+        Function<Node, Role> tier = tierCode(config, self, publicTls, assembly);
 
         // The link port is bound first: a second process for the same slot must fail before it touches any data.
         CallsInFlight calls = new CallsInFlight(assembly.policy());
@@ -63,10 +66,8 @@ final class RunningNode {
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
         if (config.tier() == Tier.GATEWAY) {
             rpc.dialAhead(Tier.PRICING);
-            LOG.log(
-                    Level.INFO,
-                    "rehearsed "
-                            + Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT).sent() + " requests");
+            Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
+            LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");
         }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
@@ -81,14 +82,14 @@ final class RunningNode {
     }
 
     /** Reads the files that the tier needs here, and leaves only its start for the loop. */
-    private static Function<Node, Role> tierCode(NodeConfig config, Peer self, Assembly assembly) throws IOException {
+    private static Function<Node, Role> tierCode(
+            NodeConfig config, Peer self, @Nullable SslContext publicTls, Assembly assembly) throws IOException {
         return switch (config.tier()) {
             case GATEWAY -> {
-                NodeConfig.Tls tls = config.tls();
                 GatewaySettings settings = new GatewaySettings(
                         new InetSocketAddress(self.address().getAddress(), config.httpPort()),
                         Files.readAllBytes(config.tokenKey()),
-                        tls == null ? null : TlsContexts.gateway(tls));
+                        publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare(), memory));
             }

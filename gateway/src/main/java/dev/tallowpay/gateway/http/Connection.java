@@ -40,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.all = all;
         this.channel = channel;
         this.age = new InputAge(connectedAfter, now());
+        this.readAt = connectedAfter;
         this.activeIn = all.sweep();
     }
 
@@ -52,9 +53,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         ByteBuf input = (ByteBuf) message;
         if (!reading) {
             reading = true;
-            readAt = now();
             all.horizon().socketRead();
-            age.beginRead(all.horizon().nanos());
+            // A caller's first requests wait behind its TLS handshake, for as long as each step of that waited for us.
+            age.beginRead(all.horizon().nanos(), session == null ? readAt - age.arrivedAt() : 0);
+            readAt = now();
         }
         lastBufferFull = !input.isWritable();
         if (session != null) {

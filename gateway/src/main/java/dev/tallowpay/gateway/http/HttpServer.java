@@ -28,8 +28,8 @@ public final class HttpServer {
 
     private static final int NEWCOMERS_PER_TURN = 16;
 
-    /** Each takes 1.5 ms, and several times that while its code is cold. */
-    private static final int HANDSHAKES_PER_TURN = 3;
+    /** Each takes about 0.4 ms. */
+    private static final int HANDSHAKES_PER_TURN = 8;
 
     /** For requests that were already on their way when we announced the close. */
     private static final Duration GRACE = Duration.ofSeconds(1);
@@ -104,8 +104,14 @@ public final class HttpServer {
     }
 
     private void accept(Channel channel) {
-        Connection connection =
-                connections.add(channel, channel.attr(CONNECTED_AFTER).get());
+        long connectedAfter = channel.attr(CONNECTED_AFTER).get();
+        if (tls != null && connections.handler().abandons(connectedAfter, false)) {
+            // Whatever waits behind this handshake would get no answer.
+            connections.countAbandoned();
+            channel.close();
+            return;
+        }
+        Connection connection = connections.add(channel, connectedAfter);
         if (connection == null) {
             return;
         }

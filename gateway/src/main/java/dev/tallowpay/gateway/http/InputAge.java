@@ -18,11 +18,12 @@ final class InputAge {
         leaveUnread(now);
     }
 
-    void beginRead(long horizon) {
+    /** @param heldBackNanos how long we have kept the caller from sending this input */
+    void beginRead(long horizon, long heldBackNanos) {
         // A poll that began after we left the socket, and did not lead to a read, found it empty.
         boolean seenEmpty = !leftUnread || horizon - leftAt > 0;
-        if (seenEmpty && horizon - arrivedAt > 0) {
-            arrivedAt = horizon;
+        if (seenEmpty && horizon - heldBackNanos - arrivedAt > 0) {
+            arrivedAt = horizon - heldBackNanos;
         }
         leftUnread = false;
     }

@@ -1,18 +1,16 @@
 package dev.tallowpay.gateway.rehearsal;
 
 import dev.tallowpay.gateway.auth.TokenMint;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.System.Logger.Level;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a gateway's code until the JVM has compiled it, before any caller depends on it. Interpreted, a gateway cannot
@@ -27,7 +25,6 @@ public final class Rehearsal {
 
     private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
     private static final int SECRET_BYTES = 32;
-    private static final int READ_TIMEOUT_MILLIS = 2_000;
 
     /** Requests sent, and how the edge ended them. */
     public record Tally(int sent, int answered, int unanswered) {}
@@ -37,17 +34,20 @@ public final class Rehearsal {
     /**
      * Blocks until that many are sent or the time is up, and plays each script at least once. Leaves no thread or
      * socket behind.
+     *
+     * @param tls what the real gateway will serve with, or null for clear text
      */
-    public static Tally run(int requests, Duration limit) {
+    public static Tally run(int requests, Duration limit, @Nullable SslContext tls) {
         long endsAt = System.nanoTime() + limit.toNanos();
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
-        try (Stage stage = new Stage(secret)) {
+        try (Stage stage = new Stage(secret, tls)) {
             List<Script> scripts = scripts(new TokenMint(secret));
             int sent = 0;
             try {
+                Callers callers = new Callers(stage, tls != null);
                 do {
-                    play(scripts, stage.address());
+                    callers.play(scripts);
                     sent += scripts.stream().mapToInt(Script::requests).sum();
                 } while (sent < requests && System.nanoTime() - endsAt < 0);
             } catch (IOException e) {
@@ -69,20 +69,5 @@ public final class Rehearsal {
             scripts.add(Script.http1(lines.subList(i, i + 1)));
         }
         return scripts;
-    }
-
-    /** All at once, so that the gateway is never idle. It answers what came before a half-close, and then hangs up. */
-    private static void play(List<Script> scripts, InetSocketAddress gateway) throws IOException {
-        if (scripts.isEmpty()) {
-            return;
-        }
-        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-            socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-            socket.connect(gateway, READ_TIMEOUT_MILLIS);
-            socket.getOutputStream().write(scripts.getFirst().bytes());
-            socket.shutdownOutput();
-            play(scripts.subList(1, scripts.size()), gateway);
-            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-        }
     }
 }

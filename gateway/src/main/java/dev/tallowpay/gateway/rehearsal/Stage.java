@@ -21,6 +21,8 @@ import dev.tallowpay.rpc.RpcSettings;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -30,10 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second gateway and a {@link StandIn} behind it, on loopback ports and loops of their own. They share code with the
- * real gateway and nothing else: no key, peer, metric, limit or timer.
+ * real gateway and nothing else: no token key, peer, metric, limit or timer.
  */
 final class Stage implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -54,14 +57,14 @@ final class Stage implements AutoCloseable {
     private final AtomicInteger answered = new AtomicInteger();
     private final AtomicInteger unanswered = new AtomicInteger();
 
-    Stage(byte[] secret) {
+    Stage(byte[] secret, @Nullable SslContext tls) {
         pricing = start(Tier.PRICING, ANY_PORT, secret);
         pricing.loop().execute(() -> {
             pricing.serve(new StandIn());
             pricing.advertise(Standing.SERVING);
         });
         gateway = start(Tier.GATEWAY, pricing.address(), secret);
-        var settings = new GatewaySettings(ANY_PORT, secret, null, HttpLimits.DEFAULT);
+        var settings = new GatewaySettings(ANY_PORT, secret, tls, HttpLimits.DEFAULT);
         role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
                 .join();
     }
@@ -69,6 +72,11 @@ final class Stage implements AutoCloseable {
     /** Waits until the gateway listens. */
     InetSocketAddress address() {
         return role.address();
+    }
+
+    /** A loop for the callers, which is not the gateway's. */
+    EventLoop wings() {
+        return pricing.loop().netty();
     }
 
     int answered() {

@@ -11,21 +11,16 @@ import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Http1Wire;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Tls;
 import dev.tallowpay.gateway.kit.Wire;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,15 +33,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import javax.net.SocketFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CPU that the HTTP edge spends on one checkout, kernel included, with nothing behind it. Every request has a
  * new token, key and trace. Run it with bench/gateway/run.
  *
- * <p>Arguments: a folder with cert.pem and key.pem, then any of {@code http1}, {@code tls}, {@code huffman}, {@code
+ * <p>Arguments: any of {@code http1}, {@code tls}, {@code huffman}, {@code
  * refuse}, {@code parsed} or {@code unread} (refuse after parsing the body, or before checking the token), {@code
  * single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
  */
@@ -63,12 +56,11 @@ public final class GatewayBenchmark {
     }
 
     public static void main(String[] args) throws Exception {
-        new GatewayBenchmark(List.of(args).subList(1, args.length)).run(Path.of(args[0]));
+        new GatewayBenchmark(List.of(args)).run();
     }
 
-    private void run(Path keys) throws Exception {
-        boolean tls = options.contains("tls");
-        File certificate = keys.resolve("cert.pem").toFile();
+    private void run() throws Exception {
+        Tls tls = options.contains("tls") ? new Tls() : null;
         Verdict refusal = new Verdict(new Reply.Refused(Cause.STALLED), 1_500_000_000, "t".repeat(32));
         Edge edge = new Edge() {
             @Override
@@ -90,17 +82,11 @@ public final class GatewayBenchmark {
                 return early;
             }
         };
-        SocketFactory sockets = tls ? trusting(certificate.toPath()) : SocketFactory.getDefault();
-        var serverTls = tls
-                ? SslContextBuilder.forServer(
-                                certificate, keys.resolve("key.pem").toFile())
-                        .build()
-                : null;
-        try (TestGateway gateway = new TestGateway(edge, HttpLimits.DEFAULT, serverTls);
+        try (TestGateway gateway = new TestGateway(edge, HttpLimits.DEFAULT, tls == null ? null : tls.server());
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<?>> clients = new ArrayList<>();
             for (int i = 0; i < CLIENTS; i++) {
-                clients.add(threads.submit(() -> drive(gateway, sockets)));
+                clients.add(threads.submit(() -> drive(gateway, tls)));
             }
             Thread.sleep(6_000);
             measure(gateway);
@@ -132,13 +118,12 @@ public final class GatewayBenchmark {
                 options, micros[2], micros[0], micros[4], allocated / count, count / micros.length);
     }
 
-    private boolean drive(TestGateway gateway, SocketFactory sockets) throws IOException {
+    private boolean drive(TestGateway gateway, @Nullable Tls tls) throws IOException {
         TokenMint mint = new TokenMint(Call.TOKEN_KEY);
         boolean reconnect = options.contains("reconnect");
         int batch = reconnect || options.contains("single") ? 1 : BATCH;
         while (running) {
-            Socket socket = sockets.createSocket(
-                    gateway.address().getAddress(), gateway.address().getPort());
+            Socket socket = tls == null ? gateway.socket() : tls.over(gateway.socket());
             try (Wire wire = options.contains("http1")
                     ? new Http1Wire(socket)
                     : new Http2Wire(socket, options.contains("huffman"))) {
@@ -179,19 +164,5 @@ public final class GatewayBenchmark {
                 Map.entry("attempt", "1"),
                 Map.entry("patience-ms", "30000"));
         return new Call("POST", "/v1/checkouts", headers, new byte[0]).body(Call.CHECKOUT);
-    }
-
-    private static SocketFactory trusting(Path certificate) throws Exception {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null, null);
-        try (var pem = Files.newInputStream(certificate)) {
-            store.setCertificateEntry(
-                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(store);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
-        return context.getSocketFactory();
     }
 }

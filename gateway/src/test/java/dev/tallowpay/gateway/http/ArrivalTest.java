@@ -3,10 +3,12 @@ package dev.tallowpay.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Tls;
 import dev.tallowpay.gateway.kit.Wire;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,11 +36,13 @@ class ArrivalTest {
 
     private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
 
-    @AutoClose
-    private final TestGateway gateway = new TestGateway((attempt, done) -> {
+    private final Edge edge = (attempt, done) -> {
         arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
         done.accept(TestGateway.receipt(attempt));
-    });
+    };
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway(edge);
 
     private Wire warm(Protocol protocol, Socket socket) throws IOException {
         Wire wire = protocol.over(socket);
@@ -64,6 +70,31 @@ class ArrivalTest {
         }
 
         assertThat(arrivals.values()).hasSize(100).allMatch(at -> at <= frozenAt);
+    }
+
+    /** As a caller on a real link would, it sends its request some turns after our last step of the handshake. */
+    @ParameterizedTest
+    @EnumSource
+    void behindATlsHandshake(Protocol protocol) throws Exception {
+        Tls tls = new Tls();
+        try (TestGateway secure = new TestGateway(edge, HttpLimits.DEFAULT, tls.server())) {
+            warm(protocol, tls.over(secure.socket())).close();
+            Runnable thaw = secure.freeze();
+            SSLSocket socket = tls.over(secure.socket());
+            CompletableFuture.delayedExecutor(2 * FREEZE_MILLIS, TimeUnit.MILLISECONDS)
+                    .execute(thaw);
+            socket.startHandshake();
+            letTurnsPass(secure);
+            try (Wire wire = protocol.over(socket)) {
+                wire.call(Call.checkout("old"));
+                assertThat(arrivals.get("old")).isLessThan(System.nanoTime() - FREEZE_MILLIS * 1_000_000);
+
+                long answeredAt = System.nanoTime();
+                letTurnsPass(secure);
+                wire.call(Call.checkout("new"));
+                assertThat(arrivals.get("new")).isGreaterThanOrEqualTo(answeredAt);
+            }
+        }
     }
 
     @ParameterizedTest
@@ -131,7 +162,7 @@ class ArrivalTest {
             Thread.sleep(FREEZE_MILLIS);
             thaw.run();
             wire.read();
-            letTurnsPass();
+            letTurnsPass(gateway);
             wire.call(Call.checkout("new"));
 
             assertThat(arrivals.get("old")).isLessThanOrEqualTo(frozenAt);
@@ -145,7 +176,7 @@ class ArrivalTest {
         try (Wire wire = protocol.over(gateway.socket())) {
             Thread.sleep(FREEZE_MILLIS);
             long idleUntil = System.nanoTime();
-            letTurnsPass();
+            letTurnsPass(gateway);
             long[] sentAt = new long[500];
             for (int i = 0; i < sentAt.length; i++) {
                 sentAt[i] = System.nanoTime();
@@ -252,7 +283,7 @@ class ArrivalTest {
         }
     }
 
-    private void letTurnsPass() {
+    private static void letTurnsPass(TestGateway gateway) {
         long from = System.nanoTime();
         while (gateway.onLoop(gateway.loop()::previousPoll) < from) {
             Thread.onSpinWait();

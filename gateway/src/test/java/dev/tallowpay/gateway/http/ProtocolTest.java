@@ -188,6 +188,8 @@ class ProtocolTest {
     void drainingAnswersWhatWasSentAndWhatWasOnItsWay(Protocol protocol) throws Exception {
         try (Wire busy = protocol.over(gateway.socket());
                 Wire late = protocol.over(gateway.socket())) {
+            // Each has then acknowledged our settings. Two writes to a socket that we have closed would fail.
+            busy.call(Call.of("GET", "/nowhere"));
             late.call(Call.of("GET", "/nowhere"));
             busy.send(Call.checkout("busy"));
             HeldEdge.Held first = edge.next();

@@ -3,22 +3,31 @@ package dev.tallowpay.overload;
 import java.util.Arrays;
 
 /**
- * Keeps the last third of a limit for callers and tenants that hold little of it. A heavy user may
- * have all the capacity that nobody else wants, and a sixteenth of it whatever the others want.
+ * Tells heavy users of a limit from light ones. A heavy caller or tenant may have all the capacity that nobody else
+ * wants, and a sixteenth of it whatever the others want. Light ones are refused only when they fill the limit themselves.
  */
 final class FairShare {
+    /** Heavy users stop at this part of the limit. */
     static final double CONTENDED = 2.0 / 3;
+
     private static final double GUARANTEED = 1.0 / 16;
 
     /** Work in flight, by hash. A collision can only make a claimant look heavier than it is. */
     private final int[] held = new int[512];
 
-    boolean allows(Claim claim, int inFlight, double limit) {
-        return inFlight < CONTENDED * limit
-                || Math.max(heldBy(claim.caller()), heldBy(claim.tenant())) <= GUARANTEED * limit;
+    private int lightInFlight;
+
+    boolean isHeavy(Claim claim, double limit) {
+        return Math.max(heldBy(claim.caller()), heldBy(claim.tenant())) > GUARANTEED * limit;
     }
 
-    void add(Claim claim, int weight) {
+    /** The work in flight that was not heavy when it was admitted. */
+    int lightInFlight() {
+        return lightInFlight;
+    }
+
+    void add(Claim claim, boolean heavy, int weight) {
+        lightInFlight += heavy ? 0 : weight;
         held[slot(claim.caller())] += weight;
         if (claim.tenant() != claim.caller()) {
             held[slot(claim.tenant())] += weight;
@@ -27,6 +36,7 @@ final class FairShare {
 
     void clear() {
         Arrays.fill(held, 0);
+        lightInFlight = 0;
     }
 
     private int heldBy(long hash) {

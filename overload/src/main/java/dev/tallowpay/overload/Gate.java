@@ -37,7 +37,8 @@ public final class Gate {
         if (shut == Admission.Refusal.STALLED) {
             return shut;
         }
-        if (!inStall && !fairShare.allows(claim, inFlight, limit.current())) {
+        boolean heavy = fairShare.isHeavy(claim, limit.current());
+        if (heavy && !inStall && inFlight >= FairShare.CONTENDED * limit.current()) {
             limit.reached();
             return Admission.Refusal.UNFAIR;
         }
@@ -46,8 +47,8 @@ public final class Gate {
         }
         stall.sent(now);
         inFlight += claim.weight();
-        fairShare.add(claim, claim.weight());
-        return new Permit(claim, now, epoch, inStall);
+        fairShare.add(claim, heavy, claim.weight());
+        return new Permit(claim, heavy, now, epoch, inStall);
     }
 
     /**
@@ -66,7 +67,7 @@ public final class Gate {
         if (inStall) {
             return probe || stall.probeDue(now) ? null : Admission.Refusal.STALLED;
         }
-        return inFlight >= limit.current() ? Admission.Refusal.OVERLOADED : null;
+        return fairShare.lightInFlight() >= limit.current() ? Admission.Refusal.OVERLOADED : null;
     }
 
     private Admission.Refusal refuseAsFull(long now) {
@@ -104,7 +105,7 @@ public final class Gate {
             return;
         }
         inFlight -= permit.claim.weight();
-        fairShare.add(permit.claim, -permit.claim.weight());
+        fairShare.add(permit.claim, permit.heavy, -permit.claim.weight());
         if (queuedNanos >= 0) {
             stall.observeLatency(now - permit.startedAt);
             limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
@@ -122,13 +123,15 @@ public final class Gate {
     /** Room for one call. Report how it ended; only the first report counts. */
     public final class Permit implements Admission {
         private final Claim claim;
+        private final boolean heavy;
         private final long startedAt;
         private final int epoch;
         private final boolean probe;
         private boolean ended;
 
-        private Permit(Claim claim, long startedAt, int epoch, boolean probe) {
+        private Permit(Claim claim, boolean heavy, long startedAt, int epoch, boolean probe) {
             this.claim = claim;
+            this.heavy = heavy;
             this.startedAt = startedAt;
             this.epoch = epoch;
             this.probe = probe;

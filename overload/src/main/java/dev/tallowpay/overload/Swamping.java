@@ -1,15 +1,16 @@
 package dev.tallowpay.overload;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers the queueing targets of an edge that is asked for far more than it has lately carried. A deep queue rides out
+ * Lowers the queueing target of a class of traffic that is asked for far more than it has lately carried. A deep queue rides out
  * bursts and fills batches, which is worth its delay while that saves refusals. When a quarter of the calls must be refused
  * anyway, it only slows the rest.
  *
  * <p>Demand is held against the best recent throughput and not the present one, so a fault, which lowers throughput
- * under a demand that used to fit, is never taken for swamping. All the limits of an edge share one, so that their targets
- * keep their order. Not thread-safe.
+ * under a demand that used to fit, is never taken for swamping. A class lowers the targets of those below it too, so that they
+ * keep their order, but never of those above it. Not thread-safe.
  */
 public final class Swamping {
     /** A cold cluster may carry only two thirds of a load that it will soon manage, and needs its deep queues then. */
@@ -31,6 +32,10 @@ public final class Swamping {
     /** After a collapse, before shorter targets are tried again; and at the start, to see what the edge can carry. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
+    /** A class that has seen no call for this long says nothing to those below. */
+    private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final @Nullable Swamping above;
     private long windowStart;
     private long answeredInWindow;
     private long refusedInWindow;
@@ -43,7 +48,13 @@ public final class Swamping {
     private final long knownFrom;
     private boolean swamped;
 
+    /** For the highest class of an edge. */
     public Swamping(Clock clock) {
+        this(clock, null);
+    }
+
+    public Swamping(Clock clock, @Nullable Swamping above) {
+        this.above = above;
         this.windowStart = clock.nanos();
         this.shareSetAt = windowStart;
         this.knownFrom = windowStart + PAUSE_NANOS;
@@ -56,7 +67,12 @@ public final class Swamping {
         if (now - windowStart >= WINDOW_NANOS) {
             endWindow(now);
         }
-        return swamped ? share : 1;
+        return shareAt(now);
+    }
+
+    private double shareAt(long now) {
+        double own = swamped && now - windowStart < IDLE_NANOS ? share : 1;
+        return above == null ? own : Math.min(own, above.shareAt(now));
     }
 
     private void endWindow(long now) {

@@ -33,6 +33,20 @@ class QueueDelayLimitTest extends LimitBehaviour {
     }
 
     @Test
+    void whatAHeavyUserHoldsTakesNoRoomFromLightOnes() {
+        Gate gate = rig.gates(Rig.TARGET).get(0);
+        var hog = new Claim(0x7a11_0000_0000_0001L, 0, 1);
+        while (gate.enter(hog, false) instanceof Gate.Permit) {
+            assertThat(gate.inFlight()).isLessThan((int) gate.limit());
+        }
+        int held = gate.inFlight();
+        while (gate.turnAway() == null) {
+            assertThat(gate.enter(Claim.ANONYMOUS, false)).isInstanceOf(Gate.Permit.class);
+        }
+        assertThat(gate.inFlight() - held).isGreaterThan((int) (0.9 * gate.limit()));
+    }
+
+    @Test
     void aHotTenantTakesOnlyWhatTheOthersLeave() {
         Backend backend = rig.backend(4000, 0.005);
         List<Gate> gates = rig.gates(Rig.TARGET);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,8 +15,11 @@ class SwampingTest {
     private final Rig rig = new Rig(QueueDelayLimit::new, 1);
     private final Swamping edge = new Swamping(rig.time);
 
+    private final Swamping below = new Swamping(rig.time, edge);
+
     private List<Gate> gate(Duration target) {
-        return List.of(new Gate(new QueueDelayLimit(target, rig.time, edge), rig.time));
+        Swamping swamping = target.equals(TARGET) ? edge : below;
+        return List.of(new Gate(new QueueDelayLimit(target, rig.time, swamping), rig.time));
     }
 
     @Test
@@ -37,6 +41,18 @@ class SwampingTest {
         rig.time.runUntil(63);
 
         assertThat(checkouts.goodPerSecond(20, 60)).isGreaterThan(3600);
+    }
+
+    @Test
+    void aCrowdOfALowerClassLeavesAHigherOneItsDeepQueue() {
+        Backend backend = rig.backend(4000, 0.005);
+        IntStream.range(30, 60).forEach(second -> backend.freeze(second, 0.1));
+        Traffic checkouts = rig.send(gate(TARGET), backend, t -> 800, Claim.ANONYMOUS);
+        rig.send(gate(TARGET.dividedBy(2)), backend, t -> 12_000, Claim.ANONYMOUS);
+        rig.time.runUntil(63);
+
+        assertThat(checkouts.goodShare(30, 60)).isEqualTo(1);
+        assertThat(checkouts.p99Millis(25, 29)).isLessThan(50);
     }
 
     @Test

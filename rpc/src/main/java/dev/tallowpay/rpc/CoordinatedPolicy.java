@@ -1,8 +1,12 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Gate;
 import dev.tallowpay.overload.QueueDelayLimit;
 import dev.tallowpay.overload.Swamping;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Tallowpay's overload control: a gate on every route out, and a door on the way in. One for each node. */
@@ -11,21 +15,31 @@ public final class CoordinatedPolicy implements Policy {
     private static final int BACKSTOP_FACTOR = 2;
 
     private @Nullable GateMetrics metrics;
-    private @Nullable Swamping swamping;
+    private final Map<Duration, Swamping> swampings = new HashMap<>();
 
     @Override
     public Service outbound(Node node, Tier to, Flow flow, int shard, Service wire) {
         boolean backstop = flow.live() && node.self().tier() != Tier.GATEWAY;
         var target = flow.queueTarget().multipliedBy(backstop ? BACKSTOP_FACTOR : 1);
-        if (swamping == null && node.self().tier() == Tier.GATEWAY) {
-            swamping = new Swamping(node.loop());
-        }
+        Swamping swamping = node.self().tier() == Tier.GATEWAY ? swampingOf(target, node.loop()) : null;
         var gate = new Gate(new QueueDelayLimit(target, node.loop(), swamping), node.loop());
         if (metrics == null) {
             metrics = new GateMetrics(node.metrics());
         }
         metrics.watch(to, flow, shard, gate);
         return new GatedRoute(gate, wire);
+    }
+
+    /** Flows with one target are one class. */
+    private @Nullable Swamping swampingOf(Duration target, Clock clock) {
+        if (swampings.isEmpty()) {
+            Swamping above = null;
+            for (Duration each : Flow.targetsLongestFirst()) {
+                above = new Swamping(clock, above);
+                swampings.put(each, above);
+            }
+        }
+        return swampings.get(target);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package dev.tallowpay.rpc;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -37,6 +40,14 @@ public enum Flow {
     /** The queueing delay, summed over all hops, above which this flow lowers its limit. */
     public Duration queueTarget() {
         return queueTarget;
+    }
+
+    static List<Duration> targetsLongestFirst() {
+        return Arrays.stream(values())
+                .map(Flow::queueTarget)
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     /** Whether each call stands for one attempt of a caller, and so counts towards amplification. */

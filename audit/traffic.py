@@ -31,8 +31,9 @@ class Traffic:
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
         callers = CALLERS[load.callers]
-        # HTTP/2 costs a load process about twice as much.
-        count = -(-load.rate_per_s * (2 if callers.varied else 1) // RATE_PER_WORKER)
+        # HTTP/2 costs a load process about twice as much, and so do a fault's TLS handshakes.
+        cost = 2 ** (callers.varied + cluster.tier("gateway")[0].url.startswith("https"))
+        count = -(-load.rate_per_s * cost // RATE_PER_WORKER)
         self._jobs = [
             Assignment(
                 name=f"w{index}",

@@ -57,21 +57,21 @@ class PoliteCall:
             "Deadline-Ms": str(int(self._deadline_s * 1000)),
         } | ({"Retry-Ticket": ticket} if ticket else {})
         self._heard = {}
-        watch = asyncio.create_task(self._look_around())
+        watch = asyncio.create_task(self._look_around(self._heard, self._gateway))
         attempt = await self._devices.attempt(
             self._call, [self._gateway], headers, self._deadline_s, connect_s=CONNECT_LIMIT_S
         )
         watch.cancel()
         return attempt
 
-    async def _look_around(self) -> None:
-        await asyncio.sleep(OVERDUE_S)
-        await self._greet(self._gateway)
-        if not self._heard[self._gateway]:
-            await asyncio.gather(*map(self._greet, self._others()[:MOST_OTHERS_GREETED]))
+    async def _look_around(self, heard: dict[Gateway, bool], own: Gateway) -> None:
+        async def hail(gateway: Gateway) -> None:
+            heard[gateway] = await greet(gateway, OVERDUE_S) != Reply.NONE
 
-    async def _greet(self, gateway: Gateway) -> None:
-        self._heard[gateway] = await greet(gateway, OVERDUE_S) != Reply.NONE
+        await asyncio.sleep(OVERDUE_S)
+        await hail(own)
+        if not heard[own]:
+            await asyncio.gather(*map(hail, self._others()[:MOST_OTHERS_GREETED]))
 
     async def _find_room(self) -> bool:
         while await self._wait(self._devices.random.uniform(0, self._next_span_s())):

@@ -1,6 +1,7 @@
 """What HTTP/1.1 and HTTP/2 have in common: tokens, requests, and reaching a gateway."""
 
 import asyncio
+import asyncio.sslproto
 import base64
 import hmac
 import json
@@ -19,6 +20,9 @@ from audit.record import Attempt, Clock
 GRACE_S = 0.25
 CONNECT_LIMIT_S = 0.5
 UNRECORDED_HEADERS = ("date", "content-length")
+
+# Its default, 256 KiB for each connection, costs more to touch than a handshake does.
+setattr(asyncio.sslproto.SSLProtocol, "max_size", 16 * 1024)
 
 _Protocol = TypeVar("_Protocol", bound=asyncio.Protocol)
 
@@ -67,7 +71,8 @@ class Gateway(ABC):
             protocol, self.url.hostname or "", self.url.port or 0, ssl=self._tls.get(alpn)
         )
         try:
-            transport, connection = await asyncio.wait_for(connecting, limit_s)
+            async with asyncio.timeout(limit_s):
+                transport, connection = await connecting
         except ssl.SSLCertVerificationError:
             raise
         except OSError:

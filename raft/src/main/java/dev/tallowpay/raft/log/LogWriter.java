@@ -28,6 +28,10 @@ final class LogWriter implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log").daemon().factory());
 
+    /** Freeing a segment's blocks can take 50 ms, and all three replicas do it at the same entry. */
+    private final ExecutorService deleter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-delete").daemon().factory());
+
     private @Nullable Path openFile;
     private @Nullable FileChannel channel;
     private volatile boolean failing;
@@ -99,7 +103,7 @@ final class LogWriter implements AutoCloseable {
 
     /** Deletes every segment up to this one, oldest first, so that a failure never leaves a gap. */
     void deleteThrough(Segment segment) {
-        thread.execute(() -> {
+        deleter.execute(() -> {
             long oldest = segment.number();
             while (Files.exists(new Segment(folder, oldest - 1).file())) {
                 oldest--;
@@ -119,8 +123,10 @@ final class LogWriter implements AutoCloseable {
     @Override
     public void close() throws IOException {
         thread.shutdown();
+        deleter.shutdown();
         try {
             thread.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            deleter.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

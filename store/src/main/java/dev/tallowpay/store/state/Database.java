@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.EnvOptions;
@@ -19,7 +20,7 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 
 /**
- * What is on disk. RocksDB searches, checks and compacts the table files; it gets each as a whole, so its
+ * What is on disk. RocksDB searches, checks and merges the table files; it gets each as a whole, so its
  * memtable and write-ahead log stay empty. One thread may add while another reads.
  */
 final class Database implements AutoCloseable {
@@ -31,11 +32,13 @@ final class Database implements AutoCloseable {
     private final Path folder;
     private final Tuning tuning;
     private final RocksDB db;
+    private final Merger merger;
 
     private Database(Path folder, Tuning tuning, RocksDB db) {
         this.folder = folder;
         this.tuning = tuning;
         this.db = db;
+        this.merger = new Merger(db, tuning.mergePace(), folder);
     }
 
     static Database open(Path folder, MemoryBudget memory) throws IOException {
@@ -60,11 +63,21 @@ final class Database implements AutoCloseable {
 
     /** Returns false if the visitor stopped it. */
     boolean scan(byte[] from, byte[] until, Visitor visitor) {
+        return walk(from, until, true, rows -> visitor.visit(rows.key(), rows.value()));
+    }
+
+    /** Like {@link #scan}, but for more than the cache should hold. */
+    boolean scanKeys(byte[] prefix, Predicate<byte[]> visitor) {
+        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.key()));
+    }
+
+    private boolean walk(byte[] from, byte[] until, boolean cached, Predicate<RocksIterator> visitor) {
         try (Slice bound = new Slice(until);
-                ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+                ReadOptions options =
+                        new ReadOptions().setIterateUpperBound(bound).setFillCache(cached);
                 RocksIterator rows = db.newIterator(options)) {
             for (rows.seek(from); rows.isValid(); rows.next()) {
-                if (!visitor.visit(rows.key(), rows.value())) {
+                if (!visitor.test(rows)) {
                     return false;
                 }
             }
@@ -84,7 +97,9 @@ final class Database implements AutoCloseable {
                 new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
             writeSorted(writes, file);
             readBack(file);
+            long bytes = Files.size(file);
             db.ingestExternalFile(List.of(file.toString()), options);
+            merger.flushed(bytes);
         } catch (RocksDBException e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -113,6 +128,7 @@ final class Database implements AutoCloseable {
 
     @Override
     public void close() {
+        merger.close();
         db.close();
         tuning.close();
     }

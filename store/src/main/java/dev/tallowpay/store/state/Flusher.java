@@ -47,7 +47,7 @@ final class Flusher implements AutoCloseable {
     private @Nullable Flush flush;
     private long durableIndex;
     private long flushedNanos = System.nanoTime();
-    private double dueAtFullness = 1;
+    private double dueAtFullness = drawFullness();
     private long excusedNanos;
     private boolean failing;
 
@@ -104,11 +104,15 @@ final class Flusher implements AutoCloseable {
 
     private void begin() {
         flushedNanos = System.nanoTime();
-        dueAtFullness = ThreadLocalRandom.current().nextDouble(LEAST_FULLNESS, 1);
+        dueAtFullness = drawFullness();
         if (durableIndex < shard.appliedIndex()) {
             shard.save();
             start(table.beginFlush(), shard.appliedIndex());
         }
+    }
+
+    private static double drawFullness() {
+        return ThreadLocalRandom.current().nextDouble(LEAST_FULLNESS, 1);
     }
 
     private void start(WriteBuffer writes, long index) {

@@ -1,12 +1,13 @@
 package dev.tallowpay.store.state;
 
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recently used heads, as bytes, in bounded memory. A hit costs two or three cache misses where
- * RocksDB's own caches cost dozens, and the garbage collector has no objects here to trace.
+ * RocksDB's own caches cost dozens, and the garbage collector has nothing here to trace or move.
  *
  * <p>Cells lie end to end in a ring, and are rewritten in place while the value fits. When the ring
  * comes round it overwrites the oldest. The index may forget a cell, but never has two for one key.
@@ -26,6 +27,8 @@ final class HeadCache {
     private static final int LARGEST_CELL = 16 * 1024;
     private static final int TAG_BITS = 16;
 
+    private final Arena memory;
+
     /** Allocated as the ring first reaches them. */
     private final ByteBuffer[] segments;
 
@@ -37,7 +40,8 @@ final class HeadCache {
     /** Addresses only grow. They start high, so that an empty entry looks overwritten. */
     private long nextAddress;
 
-    HeadCache(long budgetBytes) {
+    HeadCache(long budgetBytes, Arena memory) {
+        this.memory = memory;
         segments = new ByteBuffer[(int) Math.max(1, budgetBytes / SEGMENT_BYTES)];
         ringBytes = (long) segments.length * SEGMENT_BYTES;
         index = new long[(int) (2 * ringBytes / GRAIN)];
@@ -79,10 +83,9 @@ final class HeadCache {
         for (int entry = bucket; entry < bucket + WAYS; entry++) {
             long address = addressAt(entry);
             if ((char) index[entry] == (char) hash && address >= nextAddress - ringBytes) {
-                ByteBuffer segment = segment(address);
-                int start = segment.arrayOffset() + offset(address) + HEADER;
-                int end = start + segment.getShort(offset(address) + Short.BYTES);
-                if (Arrays.equals(segment.array(), start, end, key, 0, key.length)) {
+                byte[] held = new byte[segment(address).getShort(offset(address) + Short.BYTES)];
+                segment(address).get(offset(address) + HEADER, held);
+                if (Arrays.equals(held, key)) {
                     return entry;
                 }
             }
@@ -97,7 +100,7 @@ final class HeadCache {
         long address = nextAddress;
         nextAddress += cellBytes;
         if (segments[segmentNumber(address)] == null) {
-            segments[segmentNumber(address)] = ByteBuffer.allocate(SEGMENT_BYTES);
+            segments[segmentNumber(address)] = memory.allocate(SEGMENT_BYTES).asByteBuffer();
         }
         segment(address)
                 .putShort(offset(address), (short) cellBytes)

@@ -6,7 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 /**
  * A small Bloom filter of one owner's once-keys. Nearly every key that arrives is new, and this says so
  * without a search of the history. With 50 keys it is wrong about one new key in 60, and with 300
- * about more than half, each of which costs only that search.
+ * about more than half, which are left to the {@link ShardKeyFilter}.
  */
 final class KeyFilter {
     private static final int BYTES = 64;

@@ -22,12 +22,14 @@ final class OnceKeys {
             Decision.newBuilder().setState(Decision.State.MISMATCH).build();
 
     private final Table table;
+    private final ShardKeyFilter filter;
     private final Feed expiries;
 
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Table table, ShardFeeds feeds) {
+    OnceKeys(Table table, ShardKeyFilter filter, ShardFeeds feeds) {
+        this.filter = filter;
         this.table = table;
         this.expiries = feeds.open(StorageKeys.EXPIRIES);
     }
@@ -98,12 +100,13 @@ final class OnceKeys {
 
     private @Nullable KeyRecord find(Owner owner, String key) {
         byte[] storageKey = StorageKeys.onceKey(owner.key(), key);
-        byte[] stored = owner.mayHaveKey(storageKey) ? table.get(storageKey) : null;
+        byte[] stored = owner.mayHaveKey(storageKey) && filter.mayContain(storageKey) ? table.get(storageKey) : null;
         return stored == null ? null : Records.parse(KeyRecord.parser(), stored);
     }
 
     private void store(Owner owner, byte[] key, ByteString fingerprint, Decision decision) {
         owner.noteKey(key);
+        filter.add(key);
         table.put(
                 key,
                 KeyRecord.newBuilder()

@@ -5,6 +5,7 @@ import dev.tallowpay.store.api.StoreResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,14 +21,24 @@ public final class RocksStateMachine implements StateMachine {
     private static final Duration REOPEN_EVERY = Duration.ofMillis(500);
 
     /** Everything that a restore replaces. */
-    private record Opened(Database database, Shard shard, Flusher flusher) implements AutoCloseable {
-        static Opened at(Path folder, ShardId id, MemoryBudget memory) throws IOException {
-            Database database = Database.open(folder, memory);
+    private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyScan keyScan)
+            implements AutoCloseable {
+        static Opened at(Path folder, ShardId id, MemoryBudget budget) throws IOException {
+            Database database = Database.open(folder, budget);
+            Arena memory = Arena.ofShared();
             try {
-                Table table = new Table(database, memory.bufferBytes());
-                Shard shard = new Shard(id, table, new HeadCache(memory.headCacheBytes()), Format.check(table, id));
-                return new Opened(database, shard, new Flusher(database, table, shard));
+                Table table = new Table(database, budget.bufferBytes(), memory);
+                HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
+                ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
+                Shard shard = new Shard(id, table, heads, keyFilter, Format.check(table, id));
+                return new Opened(
+                        database,
+                        memory,
+                        shard,
+                        new Flusher(database, table, shard),
+                        new KeyScan(database, keyFilter, Thread::sleep));
             } catch (IOException | StorageException e) {
+                memory.close();
                 database.close();
                 throw new IOException("cannot use " + folder + ": " + e.getMessage(), e);
             }
@@ -35,7 +46,9 @@ public final class RocksStateMachine implements StateMachine {
 
         @Override
         public void close() {
+            keyScan.close();
             flusher.close();
+            memory.close();
             database.close();
         }
     }

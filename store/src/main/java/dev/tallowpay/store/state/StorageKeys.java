@@ -29,7 +29,19 @@ final class StorageKeys {
 
     /** A number for each slot and kind, in the order of their keys. No scan crosses from one to another. */
     static int bucket(byte[] key) {
-        return ((key[0] << Byte.SIZE) | (key[1] & 0xFF)) * KINDS + key[KIND_AT];
+        return slot(key) * KINDS + key[KIND_AT];
+    }
+
+    static int slot(byte[] key) {
+        return (key[0] << Byte.SIZE) | (key[1] & 0xFF);
+    }
+
+    /** What the once-keys of all of a slot's owners begin with. */
+    static byte[] onceKeysOf(int slot) {
+        return ByteBuffer.allocate(KIND_AT + 1)
+                .putShort((short) slot)
+                .put(ONCE_KEY)
+                .array();
     }
 
     static byte[] outbox(int destination) {

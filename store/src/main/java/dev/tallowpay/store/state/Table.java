@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.state.WriteBuffer.Write;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,11 @@ final class Table {
     /** Empty unless a flush is under way. */
     private WriteBuffer flushing;
 
-    Table(Database database, int bufferBytes) {
+    Table(Database database, int bufferBytes, Arena memory) {
         this.database = database;
         this.bufferBytes = bufferBytes;
-        this.filling = new WriteBuffer(bufferBytes);
-        this.flushing = new WriteBuffer(bufferBytes);
+        this.filling = new WriteBuffer(memory);
+        this.flushing = new WriteBuffer(memory);
     }
 
     byte @Nullable [] get(byte[] key) {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.Arena;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -11,7 +12,7 @@ class HeadCacheTest {
     @Property(tries = 10, seed = "4")
     void givesTheLatestValueOrNothing(@ForAll long seed) {
         Random random = new Random(seed);
-        HeadCache cache = new HeadCache(512 * 1024);
+        HeadCache cache = new HeadCache(512 * 1024, Arena.ofAuto());
         byte[][] latest = new byte[3000][];
         int hits = 0;
         for (int step = 0; step < 200_000; step++) {

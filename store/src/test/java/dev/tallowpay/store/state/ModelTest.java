@@ -25,7 +25,7 @@ class ModelTest {
         Random random = new Random(seed);
         RandomRequests requests = new RandomRequests(random);
         // Small buffers flush every few entries, so that reads meet flushes under way and compactions.
-        MemoryBudget memory = new MemoryBudget(1 << random.nextInt(8, 20), 0, 1 << 20);
+        MemoryBudget memory = new MemoryBudget(1 << random.nextInt(8, 20), 0, 1 << 16, 1 << 20);
         Model model = new Model();
         List<Entry> log = new ArrayList<>();
         try (Scratch scratch = Scratch.create();

@@ -14,6 +14,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +88,7 @@ class RecoveryTest {
         assertThatThrownBy(() -> new Replica(root.resolve("live"), 0, 2)).hasMessageContaining("shard 0 of 1");
 
         try (Database database = Database.open(root.resolve("live/db"), Replica.ROOMY)) {
-            WriteBuffer writes = new WriteBuffer(0);
+            WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
             writes.put(
                     StorageKeys.SHARD,
                     ShardRecord.newBuilder().setFormat(2).build().toByteArray());

@@ -1,0 +1,100 @@
+package dev.tallowpay.store.state;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Chooses what RocksDB merges, and how fast. Left to itself it rewrites data each time the store doubles, as fast as it
+ * can, and so takes whole cores from live work for tens of seconds. Here each merge has a thread of its own, so that
+ * small ones go on during a long one, and writes at a pace that follows the flushes.
+ */
+final class Merger implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Merger.class.getName());
+
+    static final long SLOWEST_BYTES_PER_SECOND = 4L * 1024 * 1024;
+
+    /** No tier is sent more than is flushed, so at this multiple each keeps up with time to spare. */
+    private static final double PACE = 1.5;
+
+    private static final int FLUSHES_AVERAGED = 8;
+
+    /** Each replica draws its own, so that those of one machine or shard do not all merge at once. */
+    private final int width = ThreadLocalRandom.current().nextInt(7, 11);
+
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("merge").daemon().factory());
+    private final Set<List<SortedRun>> underWay = ConcurrentHashMap.newKeySet();
+    private final RocksDB db;
+    private final RateLimiter limiter;
+    private final Path folder;
+
+    private long flushedAtNanos = System.nanoTime();
+    private volatile double flushedBytesPerSecond;
+
+    Merger(RocksDB db, RateLimiter limiter, Path folder) {
+        this.db = db;
+        this.limiter = limiter;
+        this.folder = folder;
+    }
+
+    /** Call after each flush, on one thread. */
+    void flushed(long bytes) {
+        long now = System.nanoTime();
+        double mean = flushedBytesPerSecond;
+        flushedBytesPerSecond = mean + (bytes * 1e9 / (now - flushedAtNanos) - mean) / FLUSHES_AVERAGED;
+        flushedAtNanos = now;
+        startDue();
+        setPace();
+    }
+
+    private synchronized void setPace() {
+        long each = Math.max(SLOWEST_BYTES_PER_SECOND, (long) (PACE * flushedBytesPerSecond));
+        limiter.setBytesPerSecond(each * Math.max(1, underWay.size()));
+    }
+
+    private void startDue() {
+        // Read first: a merge that ends meanwhile must not have its runs taken for idle ones.
+        List<SortedRun> busy = underWay.stream().flatMap(List::stream).toList();
+        List<SortedRun> runs = SortedRun.allOf(db.getColumnFamilyMetaData());
+        int firstIdle = 1 + busy.stream().mapToInt(runs::indexOf).max().orElse(-1);
+        for (List<SortedRun> due : SortedRun.dueAmong(runs.subList(firstIdle, runs.size()), width)) {
+            // A merge that filled the disk would stop the log too, and then be thrown away.
+            if (SortedRun.bytesOf(due) < folder.toFile().getUsableSpace()) {
+                underWay.add(due);
+                threads.execute(() -> merge(due));
+            }
+        }
+    }
+
+    private void merge(List<SortedRun> runs) {
+        List<String> files = runs.stream().flatMap(run -> run.files().stream()).toList();
+        try (CompactionOptions options = new CompactionOptions()) {
+            db.compactFiles(options, files, runs.getFirst().level(), 0, null);
+        } catch (RocksDBException e) {
+            if (!threads.isShutdown()) {
+                LOG.log(Level.WARNING, "Cannot merge, and will try after the next flush: {0}", e.getMessage());
+            }
+        } finally {
+            underWay.remove(runs);
+            setPace();
+        }
+    }
+
+    /** Abandons the merges under way. The database can only be closed after this. */
+    @Override
+    public void close() {
+        threads.shutdown();
+        db.cancelAllBackgroundWork(false);
+        threads.close();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tallowpay.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallowpay.store.api.Placement;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The work that goes on behind the flushes. */
+class DatabaseTest {
+    @TempDir
+    Path folder;
+
+    private final WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
+
+    @Test
+    void mergesKeepTheFilesFewAndTheLatestWriteOfEachKey() throws IOException {
+        Random random = new Random(1);
+        List<byte[]> keys = keys("k", 2_000);
+        byte[][] latest = new byte[keys.size()][];
+        try (Database database = Database.open(folder, Replica.ROOMY)) {
+            for (int flush = 0; flush < 200; flush++) {
+                for (int i = 0; i < 100; i++) {
+                    int number = random.nextInt(keys.size());
+                    latest[number] = random.nextInt(4) == 0 ? null : new byte[random.nextInt(2_000)];
+                    writes.put(keys.get(number), latest[number]);
+                }
+                flush(database);
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                writes.put(StorageKeys.SHARD, null);
+                flush(database);
+                return tableFiles() < 25;
+            });
+
+            assertThat(keys.stream().map(database::get).toArray(byte[][]::new)).isDeepEqualTo(latest);
+        }
+    }
+
+    @Test
+    void theKeyFilterNeverDeniesAStoredKeyAndAfterTheScanDeniesNearlyAllOthers() throws Exception {
+        List<byte[]> stored = keys("old", 2_000);
+        List<byte[]> fresh = keys("new", 2_000);
+        ShardKeyFilter filter = new ShardKeyFilter(4096, Arena.ofAuto());
+        AtomicInteger denied = new AtomicInteger();
+        CountDownLatch rests = new CountDownLatch(1 + Placement.SLOTS);
+        try (Database database = Database.open(folder, Replica.ROOMY)) {
+            for (List<byte[]> half : List.of(stored.subList(0, 1_000), stored.subList(1_000, 2_000))) {
+                half.forEach(key -> writes.put(key, new byte[1]));
+                flush(database);
+            }
+            try (var _ = new KeyScan(database, filter, _ -> {
+                denied.addAndGet(stored.stream().allMatch(filter::mayContain) ? 0 : 1);
+                rests.countDown();
+            })) {
+                rests.await();
+            }
+        }
+
+        assertThat(denied).hasValue(0);
+        assertThat(fresh.stream().filter(filter::mayContain).count()).isLessThan(40);
+        fresh.forEach(filter::add);
+        assertThat(fresh).allMatch(filter::mayContain);
+    }
+
+    private void flush(Database database) throws IOException {
+        database.add(writes);
+        writes.clear();
+    }
+
+    private long tableFiles() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".sst")).count();
+        }
+    }
+
+    private static List<byte[]> keys(String name, int owners) {
+        return IntStream.range(0, owners)
+                .mapToObj(owner -> StorageKeys.onceKey(StorageKeys.owner("o" + owner), name))
+                .toList();
+    }
+}

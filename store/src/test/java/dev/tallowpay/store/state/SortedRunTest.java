@@ -1,0 +1,57 @@
+package dev.tallowpay.store.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges are taken to be instant and to drop nothing. 30,000 flushes are about a day at the peak. */
+class SortedRunTest {
+    private static final int FLUSHES = 30_000;
+    private static final long FULL = 20 << 20;
+
+    private int mostRuns;
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 10})
+    void dataIsRewrittenOnceForEachTier(int width) {
+        Random random = new Random(1);
+        double tiers = Math.log(FLUSHES) / Math.log(width);
+
+        assertThat(rewrites(width, _ -> random.nextLong(FULL * 3 / 4, FULL))).isLessThan(tiers);
+        assertThat(mostRuns).isLessThan((int) (tiers * width));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 10})
+    void theSmallFlushesOfRestartsAndQuietHoursStrandNothing(int width) {
+        Random random = new Random(2);
+
+        assertThat(rewrites(
+                        width,
+                        flush -> flush / 500 % 3 == 0 || random.nextInt(5) == 0 ? FULL >> random.nextInt(15) : FULL))
+                .isLessThan(8);
+        assertThat(mostRuns).isLessThan(60);
+    }
+
+    /** How often the average byte is rewritten. */
+    private double rewrites(int width, IntToLongFunction flushBytes) {
+        List<SortedRun> runs = new ArrayList<>();
+        long merged = 0;
+        for (int flush = 0; flush < FLUSHES; flush++) {
+            runs.add(new SortedRun(0, List.of("flush " + flush), flushBytes.applyAsLong(flush)));
+            for (List<SortedRun> due : SortedRun.dueAmong(List.copyOf(runs), width)) {
+                SortedRun result = new SortedRun(0, due.getFirst().files(), SortedRun.bytesOf(due));
+                runs.add(runs.indexOf(due.getFirst()), result);
+                runs.removeAll(due);
+                merged += result.bytes();
+            }
+            mostRuns = Math.max(mostRuns, runs.size());
+        }
+        return (double) merged / SortedRun.bytesOf(runs);
+    }
+}

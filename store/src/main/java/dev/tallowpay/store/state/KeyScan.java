@@ -5,49 +5,59 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Adds the keys that were stored before this start to the shard's filter, slowly, on a thread of its own. */
+/**
+ * Adds the keys that were stored before this start to the shard's filter, on a thread of its own. It spends about as
+ * much CPU as is being spent on searches for want of it: next to none while the owners' own filters are enough.
+ */
 final class KeyScan implements AutoCloseable {
     /** A restart needs the CPU and the disk for other things first. */
-    private static final Duration DELAY = Duration.ofSeconds(15);
+    static final Duration DELAY = Duration.ofSeconds(30);
 
-    /** The rest follows the time that the work took, so a busy machine or disk is asked for less. */
-    private static final int REST_FOR_EACH_OF_WORK = 4;
+    /** One search costs as much as scanning this many keys. */
+    private static final int KEYS_PER_SEARCH = 32;
 
-    interface Sleep {
-        void forTime(Duration time) throws InterruptedException;
-    }
+    /** Finding the start of a slot costs as much as this many searches. */
+    private static final int SEARCHES_PER_SLOT = 8;
 
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("key-scan").daemon().factory());
+    private final Database database;
+    private final ShardKeyFilter filter;
+    private int keysInSlot;
 
     /** Call before anything is added to the database. */
-    KeyScan(Database database, ShardKeyFilter filter, Sleep sleep) {
+    KeyScan(Database database, ShardKeyFilter filter, Duration delay) {
+        this.database = database;
+        this.filter = filter;
         if (database.sizeBytes() == 0) {
             filter.scannedUntil(Placement.SLOTS);
         } else {
-            thread.execute(() -> scan(database, filter, sleep));
+            thread.execute(() -> scanAfter(delay));
         }
         thread.shutdown();
     }
 
-    private static void scan(Database database, ShardKeyFilter filter, Sleep sleep) {
+    private void scanAfter(Duration delay) {
         try {
-            sleep.forTime(DELAY);
+            Thread.sleep(delay);
             for (int slot = 0; slot < Placement.SLOTS; slot++) {
-                long start = System.nanoTime();
-                boolean whole = database.scanKeys(StorageKeys.onceKeysOf(slot), key -> {
-                    filter.add(key);
-                    return !Thread.currentThread().isInterrupted();
-                });
-                if (!whole) {
+                filter.awaitUnanswered(SEARCHES_PER_SLOT + keysInSlot / KEYS_PER_SEARCH);
+                keysInSlot = 0;
+                if (!database.scanKeys(StorageKeys.onceKeysOf(slot), this::add)) {
                     return;
                 }
                 filter.scannedUntil(slot + 1);
-                sleep.forTime(Duration.ofNanos(REST_FOR_EACH_OF_WORK * (System.nanoTime() - start)));
             }
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Returns whether to go on. */
+    private boolean add(byte[] key) {
+        filter.add(key);
+        keysInSlot++;
+        return !Thread.currentThread().isInterrupted();
     }
 
     /** Waits for the thread, because the database and the filter's memory must outlive it. */

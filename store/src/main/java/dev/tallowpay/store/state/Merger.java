@@ -23,8 +23,8 @@ final class Merger implements AutoCloseable {
 
     static final long SLOWEST_BYTES_PER_SECOND = 4L * 1024 * 1024;
 
-    /** No tier is sent more than is flushed, so at this multiple each keeps up with time to spare. */
-    private static final double PACE = 1.5;
+    /** No tier is sent more than is flushed, so at this multiple each keeps up. */
+    private static final double PACE = 1.1;
 
     private static final int FLUSHES_AVERAGED = 8;
 

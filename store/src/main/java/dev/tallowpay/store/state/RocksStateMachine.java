@@ -23,6 +23,7 @@ public final class RocksStateMachine implements StateMachine {
     /** Everything that a restore replaces. */
     private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyScan keyScan)
             implements AutoCloseable {
+        @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
         static Opened at(Path folder, ShardId id, MemoryBudget budget) throws IOException {
             Database database = Database.open(folder, budget);
             Arena memory = Arena.ofShared();
@@ -36,7 +37,7 @@ public final class RocksStateMachine implements StateMachine {
                         memory,
                         shard,
                         new Flusher(database, table, shard),
-                        new KeyScan(database, keyFilter, Thread::sleep));
+                        new KeyScan(database, keyFilter, KeyScan.DELAY));
             } catch (IOException | StorageException e) {
                 memory.close();
                 database.close();

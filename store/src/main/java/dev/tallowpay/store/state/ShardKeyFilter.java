@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.Semaphore;
 
 /**
  * A Bloom filter of all the shard's once-keys, for owners whose own {@link KeyFilter} has filled. It answers with one
@@ -21,6 +22,7 @@ final class ShardKeyFilter {
     /** All of a key's bits are in one word. */
     private final ByteBuffer words;
 
+    private final Semaphore unanswered = new Semaphore(0);
     private volatile int scannedSlots;
 
     ShardKeyFilter(int bytes, Arena memory) {
@@ -34,9 +36,18 @@ final class ShardKeyFilter {
     }
 
     boolean mayContain(byte[] key) {
+        if (StorageKeys.slot(key) >= scannedSlots) {
+            unanswered.release();
+            return true;
+        }
         long hash = StorageKeys.hash(key);
-        return StorageKeys.slot(key) >= scannedSlots
-                || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
+        return (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
+    }
+
+    /** Blocks until this many more keys have been asked about in slots that are not yet scanned. */
+    void awaitUnanswered(int keys) throws InterruptedException {
+        unanswered.drainPermits();
+        unanswered.acquire(keys);
     }
 
     /** Call once every stored key of the slots below this one has been added. */

@@ -40,33 +40,28 @@ final class WriteBuffer {
     private static final int DELETED = -1;
     private static final int HEADER = 2 * Integer.BYTES;
     private static final int PAGE_BYTES = 128 * 1024;
-    private static final int[] NO_ADDRESSES = {};
+    private static final long[] NO_WRITES = {};
 
     private final Arena memory;
 
     /**
      * Writes end to end, each as key length, value length, key and value. One that is longer than a page has an
-     * array to itself. Addresses count pages from 1, so none is 0.
+     * array to itself.
      */
     private final List<ByteBuffer> pages = new ArrayList<>();
 
     private final List<ByteBuffer> sparePages = new ArrayList<>();
     private int sizeBytes;
 
-    /** Open addressing. An entry is half of a key's hash and the address of its latest write, or 0. */
-    private long[] index = new long[1024];
-
-    private int keys;
-
-    /** The addresses of each bucket's writes, oldest first. */
-    private final int[][] buckets = new int[StorageKeys.BUCKETS][];
+    /** Each bucket's writes, oldest first, as half of the key's hash and the address. */
+    private final long[][] buckets = new long[StorageKeys.BUCKETS][];
 
     private final int[] bucketSizes = new int[StorageKeys.BUCKETS];
 
     /** It takes memory as it fills. */
     WriteBuffer(Arena memory) {
         this.memory = memory;
-        Arrays.fill(buckets, NO_ADDRESSES);
+        Arrays.fill(buckets, NO_WRITES);
     }
 
     static NavigableMap<byte[], Write> newSortedMap() {
@@ -84,21 +79,22 @@ final class WriteBuffer {
         if (bucketSizes[bucket] == buckets[bucket].length) {
             buckets[bucket] = Arrays.copyOf(buckets[bucket], Math.max(16, 2 * bucketSizes[bucket]));
         }
-        buckets[bucket][bucketSizes[bucket]++] = address;
-
-        int hash = (int) StorageKeys.hash(key);
-        int entry = entryFor(key, hash);
-        keys += index[entry] == 0 ? 1 : 0;
-        index[entry] = ((long) hash << Integer.SIZE) | address;
-        if (keys > index.length / 2) {
-            growIndex();
-        }
+        buckets[bucket][bucketSizes[bucket]++] = StorageKeys.hash(key) << Integer.SIZE | address;
     }
 
+    /** Caches and filters leave few keys to look for, so an index would cost the puts more than it saved here. */
     @Nullable
     Write get(byte[] key) {
-        int address = (int) index[entryFor(key, (int) StorageKeys.hash(key))];
-        return address == 0 ? null : writeAt(address);
+        int bucket = StorageKeys.bucket(key);
+        int hash = (int) StorageKeys.hash(key);
+        long[] writes = buckets[bucket];
+        for (int i = bucketSizes[bucket] - 1; i >= 0; i--) {
+            if ((int) (writes[i] >>> Integer.SIZE) == hash
+                    && Arrays.equals(writeAt(writes[i]).key(), key)) {
+                return writeAt(writes[i]);
+            }
+        }
+        return null;
     }
 
     /** Adds the latest write of each key in a range, keeping the {@code most} lowest. The range must lie in {@code from}'s bucket. */
@@ -133,8 +129,6 @@ final class WriteBuffer {
         pages.stream().filter(ByteBuffer::isDirect).forEach(sparePages::add);
         pages.clear();
         sizeBytes = 0;
-        keys = 0;
-        Arrays.fill(index, 0);
         Arrays.fill(bucketSizes, 0);
     }
 
@@ -144,7 +138,7 @@ final class WriteBuffer {
             pages.add(bytes > PAGE_BYTES ? ByteBuffer.allocate(bytes) : emptyPage());
         }
         ByteBuffer page = pages.getLast();
-        int address = pages.size() * PAGE_BYTES + page.position();
+        int address = (pages.size() - 1) * PAGE_BYTES + page.position();
         page.putInt(key.length).putInt(value == null ? DELETED : value.length).put(key);
         if (value != null) {
             page.put(value);
@@ -159,36 +153,8 @@ final class WriteBuffer {
                 : sparePages.removeLast().clear();
     }
 
-    /** The key's entry in the index, or the empty one where it belongs. */
-    private int entryFor(byte[] key, int hash) {
-        int entry = hash & (index.length - 1);
-        while (index[entry] != 0
-                && (hashIn(index[entry]) != hash
-                        || !Arrays.equals(writeAt((int) index[entry]).key(), key))) {
-            entry = (entry + 1) & (index.length - 1);
-        }
-        return entry;
-    }
-
-    private void growIndex() {
-        long[] old = index;
-        index = new long[2 * old.length];
-        for (long moved : old) {
-            if (moved != 0) {
-                int entry = hashIn(moved) & (index.length - 1);
-                while (index[entry] != 0) {
-                    entry = (entry + 1) & (index.length - 1);
-                }
-                index[entry] = moved;
-            }
-        }
-    }
-
-    private Write writeAt(int address) {
-        return new Write(pages.get(address / PAGE_BYTES - 1), address % PAGE_BYTES);
-    }
-
-    private static int hashIn(long entry) {
-        return (int) (entry >>> Integer.SIZE);
+    private Write writeAt(long entry) {
+        int address = (int) entry;
+        return new Write(pages.get(address / PAGE_BYTES), address % PAGE_BYTES);
     }
 }

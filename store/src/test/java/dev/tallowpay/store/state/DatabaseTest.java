@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -54,22 +52,28 @@ class DatabaseTest {
         List<byte[]> stored = keys("old", 2_000);
         List<byte[]> fresh = keys("new", 2_000);
         ShardKeyFilter filter = new ShardKeyFilter(4096, Arena.ofAuto());
-        AtomicInteger denied = new AtomicInteger();
-        CountDownLatch rests = new CountDownLatch(1 + Placement.SLOTS);
+        byte[] inLastSlot = StorageKeys.onceKeysOf(Placement.SLOTS - 1);
         try (Database database = Database.open(folder, Replica.ROOMY)) {
             for (List<byte[]> half : List.of(stored.subList(0, 1_000), stored.subList(1_000, 2_000))) {
                 half.forEach(key -> writes.put(key, new byte[1]));
                 flush(database);
             }
-            try (var _ = new KeyScan(database, filter, _ -> {
-                denied.addAndGet(stored.stream().allMatch(filter::mayContain) ? 0 : 1);
-                rests.countDown();
-            })) {
-                rests.await();
+            try (var _ = new KeyScan(database, filter, Duration.ZERO)) {
+                // Asking is also what makes the scan go on.
+                await().pollInterval(Duration.ofNanos(1_000))
+                        .pollInSameThread()
+                        .atMost(Duration.ofMinutes(1))
+                        .until(() -> {
+                            assertThat(stored.stream().allMatch(filter::mayContain))
+                                    .isTrue();
+                            return Stream.generate(() -> inLastSlot)
+                                    .limit(1_000)
+                                    .anyMatch(key -> !filter.mayContain(key));
+                        });
             }
         }
 
-        assertThat(denied).hasValue(0);
+        assertThat(stored).allMatch(filter::mayContain);
         assertThat(fresh.stream().filter(filter::mayContain).count()).isLessThan(40);
         fresh.forEach(filter::add);
         assertThat(fresh).allMatch(filter::mayContain);

@@ -45,11 +45,11 @@ final class Spread {
                     i, 100 - height, height, nodes.get(i).getKey(), nodes.get(i).getValue());
         }));
         return Html.of(
-                "<figure><figcaption><b>%s</b> <span>busiest: %s the mean of %s in use</span></figcaption>"
+                "<figure><figcaption><b>%s</b> <span>busiest of %s: %s the mean</span></figcaption>"
                         + "<svg class='bars %s' viewBox='0 0 %s 100' preserveAspectRatio='none'>%s</svg></figure>",
                 tier.label(),
-                Text.ratio(most / mean),
                 inUse.getCount(),
+                Text.ratio(most / mean),
                 tier.label(),
                 Math.max(MIN_SLOTS, nodes.size()),
                 bars);

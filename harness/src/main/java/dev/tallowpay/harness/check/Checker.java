@@ -135,12 +135,18 @@ public final class Checker {
     private Finding warmCheckouts() {
         Slice checkouts = tally.slice(warmCheckouts);
         double share = (double) checkouts.applied / checkouts.requests;
+        boolean held = share >= LEAST_WARM_APPLIED_SHARE;
+        String diagnosis = String.format(
+                Locale.ROOT,
+                "%,d were declined and %,d got no good answer; a scenario about either needs 'expects_refusals: true'",
+                Math.max(0, checkouts.good.count() - checkouts.applied),
+                checkouts.requests - checkouts.good.count());
         return Finding.of(
                 "warm_checkouts",
-                share >= LEAST_WARM_APPLIED_SHARE,
+                held,
                 "at least 99% of the checkouts before the first fault are applied",
                 String.format(Locale.ROOT, "%.2f%% of %,d", 100 * share, checkouts.requests),
-                List.of());
+                held ? List.of() : List.of(diagnosis));
     }
 
     private List<String> voidCauses() {

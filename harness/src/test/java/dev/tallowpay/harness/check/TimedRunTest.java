@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,6 +146,18 @@ class TimedRunTest {
             run.checkout(-1, refused(), charged(orders).setPlannedUs(1_000_000 + i * 12_000L));
         }
         assertThat(play(20, outageUntil(9)).faults().getFirst().recoveryS()).isZero();
+    }
+
+    @Test
+    void overOneCheckoutInAHundredLostBeforeTheFaultFailsTheRun() throws IOException {
+        IntStream.range(0, 25).forEach(i -> run.checkout(i * 0.1, refused()));
+        assertThat(play(20, outageUntil(9)).verdict()).isEqualTo(Verdict.PASS);
+
+        run.checkout(3, refused());
+
+        Report report = run.check();
+        assertThat(Planted.broken(report)).containsExactly("warm_checkouts");
+        assertThat(Planted.evidence(report)).contains("0 were declined and 26 got no good answer");
     }
 
     @Test

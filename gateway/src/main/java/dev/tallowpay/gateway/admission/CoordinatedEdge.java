@@ -107,7 +107,7 @@ public final class CoordinatedEdge implements Edge {
         Reply refusal = late ? OVERLOADED : pricing.turnAway(head.flow(), head.shard());
         if (refusal != null) {
             clock.stopAt(now);
-            receive(head.flow(), head.shard(), head, now, done, (_, _, _, end) -> end.accept(refusal));
+            receive(head, now, done, (_, _, _, end) -> end.accept(refusal));
             clock.release();
         }
         return refusal != null;
@@ -115,21 +115,22 @@ public final class CoordinatedEdge implements Edge {
 
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
+        Head head = attempt.head();
         long now = loop.nanos();
         clock.stopAt(now);
-        receive(attempt.flow(), attempt.shard(), attempt, now, done, (visit, probe, path, end) -> {
-            var claim = new Claim(attempt.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
+        receive(head, now, done, (visit, probe, path, end) -> {
+            var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
             var context = new CallContext(
-                    attempt.flow(),
-                    attempt.workDeadline(),
-                    CallContext.refuseByFor(attempt.arrivedAt()),
+                    head.flow(),
+                    head.workDeadline(),
+                    CallContext.refuseByFor(head.arrivedAt()),
                     attempt.trace(),
                     visit != Visit.FIRST,
                     probe,
                     new Feedback(),
                     claim);
             observer.started(WorkObserver.Work.HANDLER, context, now);
-            pricing.call(new Call(context, attempt.shard(), attempt.request().toByteArray()), reply -> {
+            pricing.call(new Call(context, head.shard(), attempt.request().toByteArray()), reply -> {
                 path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
                 end.accept(reply);
             });
@@ -137,8 +138,9 @@ public final class CoordinatedEdge implements Edge {
         clock.release();
     }
 
-    private void receive(Flow flow, int shard, Arrival attempt, long now, Consumer<Verdict> done, Onward onward) {
-        RetryPath path = paths.of(flow, shard);
+    private void receive(Head attempt, long now, Consumer<Verdict> done, Onward onward) {
+        Flow flow = attempt.flow();
+        RetryPath path = paths.of(flow, attempt.shard());
         Visit visit = reception.recognise(attempt, path);
         metrics.arrived(flow, visit);
         Consumer<Reply> end = reply -> finish(flow, seeOff(attempt, visit, path, reply), done);

@@ -1,13 +1,18 @@
 package dev.tallowpay.gateway.admission;
 
-import com.google.protobuf.MessageLite;
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
-import dev.tallowpay.rpc.Trace;
 import org.jspecify.annotations.Nullable;
 
-/** What is known of an {@link Attempt} once its caller is authenticated, and before its body is parsed. */
+/**
+ * What is known of an {@link Attempt} once its caller is authenticated, and before its body is parsed. Its hashes are the
+ * same on every gateway.
+ *
+ * @param intention a hash of the caller and the key; for a request without a key, of the caller and all that it asks
+ * @param caller a hash of the token's subject
+ * @param arrivedAt the earliest moment at which the request could have reached this machine
+ */
 public record Head(
         Flow flow,
         int shard,
@@ -20,23 +25,4 @@ public record Head(
         int number,
         long patienceNanos,
         @Nullable String ticket)
-        implements Arrival {
-
-    public Attempt with(MessageLite request, Trace trace, long tenant, int lines) {
-        return new Attempt(
-                flow,
-                shard,
-                request,
-                trace,
-                intention,
-                keyed,
-                caller,
-                tenant,
-                lines,
-                arrivedAt,
-                deadline,
-                number,
-                patienceNanos,
-                ticket);
-    }
-}
+        implements Arrival {}

@@ -81,7 +81,7 @@ final class AttemptReader {
         String merchant = merchantOf(built);
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
-        return head.with(built, AttemptHeaders.trace(opened.inbound(), random), tenant, linesOf(built));
+        return new Attempt(head, built, AttemptHeaders.trace(opened.inbound(), random), tenant, linesOf(built));
     }
 
     private String authenticate(Inbound inbound) throws BadRequest {

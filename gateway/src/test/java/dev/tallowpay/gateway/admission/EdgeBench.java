@@ -74,20 +74,22 @@ final class EdgeBench {
         edges.get(gateway)
                 .submit(
                         new Attempt(
-                                Flow.PAYMENT,
-                                0,
+                                new Head(
+                                        Flow.PAYMENT,
+                                        0,
+                                        intention,
+                                        true,
+                                        false,
+                                        intention,
+                                        nanos(),
+                                        new Deadline(nanos() + 2 * SECOND),
+                                        number,
+                                        patienceNanos,
+                                        ticket),
                                 Empty.getDefaultInstance(),
                                 Trace.NONE,
                                 intention,
-                                true,
-                                intention,
-                                intention,
-                                1,
-                                nanos(),
-                                new Deadline(nanos() + 2 * SECOND),
-                                number,
-                                patienceNanos,
-                                ticket),
+                                1),
                         done);
     }
 
@@ -105,20 +107,22 @@ final class EdgeBench {
         edges.getFirst()
                 .submit(
                         new Attempt(
-                                Flow.ACCOUNT,
-                                0,
+                                new Head(
+                                        Flow.ACCOUNT,
+                                        0,
+                                        intention,
+                                        false,
+                                        true,
+                                        intention,
+                                        nanos(),
+                                        new Deadline(nanos() + 2 * SECOND),
+                                        0,
+                                        0,
+                                        null),
                                 request,
                                 Trace.NONE,
                                 intention,
-                                false,
-                                intention,
-                                intention,
-                                1,
-                                nanos(),
-                                new Deadline(nanos() + 2 * SECOND),
-                                0,
-                                0,
-                                null),
+                                1),
                         done);
     }
 

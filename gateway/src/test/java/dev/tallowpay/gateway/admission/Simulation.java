@@ -356,20 +356,22 @@ final class Simulation {
         private void deliver(int gateway, Consumer<@Nullable Verdict> end) {
             long now = bench.nanos();
             var attempt = new Attempt(
-                    Flow.PAYMENT,
-                    Math.floorMod(key, load.shards),
+                    new Head(
+                            Flow.PAYMENT,
+                            Math.floorMod(key, load.shards),
+                            key,
+                            true,
+                            false,
+                            key,
+                            now,
+                            new Deadline(now + budget),
+                            number,
+                            patience,
+                            ticket),
                     Empty.getDefaultInstance(),
                     Trace.NONE,
                     key,
-                    true,
-                    key,
-                    key,
-                    1,
-                    now,
-                    new Deadline(now + budget),
-                    number,
-                    patience,
-                    ticket);
+                    1);
             bench.submit(gateway, attempt, end);
         }
     }

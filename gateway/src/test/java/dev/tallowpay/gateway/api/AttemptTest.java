@@ -59,13 +59,14 @@ class AttemptTest {
                 .set("patience-ms", "9000")
                 .set("retry-ticket", "t"));
 
-        assertThat(attempt.flow()).isEqualTo(Flow.PAYMENT);
+        assertThat(attempt.head().flow()).isEqualTo(Flow.PAYMENT);
         assertThat(attempt.trace()).isEqualTo(new Trace(0x0af7651916cd43ddL, 0x8448eb211c80319cL));
         assertThat(((Request) attempt.request()).getRequestId()).isEqualTo("r1");
-        assertThat(attempt.number()).isEqualTo(2);
-        assertThat(attempt.patienceNanos()).isEqualTo(9_000_000_000L);
-        assertThat(attempt.ticket()).isEqualTo("t");
-        assertThat(attempt.deadline().remainingNanos(attempt.arrivedAt())).isEqualTo(2_000_000_000L);
+        assertThat(attempt.head().number()).isEqualTo(2);
+        assertThat(attempt.head().patienceNanos()).isEqualTo(9_000_000_000L);
+        assertThat(attempt.head().ticket()).isEqualTo("t");
+        assertThat(attempt.head().deadline().remainingNanos(attempt.head().arrivedAt()))
+                .isEqualTo(2_000_000_000L);
     }
 
     @Test
@@ -73,7 +74,8 @@ class AttemptTest {
         Attempt attempt = attemptOf(
                 Call.checkout("k").set("deadline-ms", "9".repeat(30)).set("traceparent", "00-" + "0".repeat(52)));
 
-        assertThat(Duration.ofNanos(attempt.deadline().remainingNanos(attempt.arrivedAt())))
+        assertThat(Duration.ofNanos(
+                        attempt.head().deadline().remainingNanos(attempt.head().arrivedAt())))
                 .hasSeconds(30);
         assertThat(attempt.trace()).isNotEqualTo(Trace.NONE);
     }
@@ -91,10 +93,10 @@ class AttemptTest {
                 .isEqualTo(requestOf(plain).getFingerprint())
                 .isNotEqualTo(requestOf(plain.body(Call.CHECKOUT.replace(":2}", ":3}")))
                         .getFingerprint());
-        assertThat(attemptOf(respelled).intention())
-                .isEqualTo(attemptOf(plain).intention())
-                .isNotEqualTo(attemptOf(plain.as("shopper:bob")).intention())
-                .isNotEqualTo(attemptOf(plain.key("other")).intention());
+        assertThat(attemptOf(respelled).head().intention())
+                .isEqualTo(attemptOf(plain).head().intention())
+                .isNotEqualTo(attemptOf(plain.as("shopper:bob")).head().intention())
+                .isNotEqualTo(attemptOf(plain.key("other")).head().intention());
     }
 
     @Test

@@ -96,7 +96,7 @@ class ParserPropertiesTest {
         } else {
             Attempt attempt = attempts.getFirst();
             assertThat(Requests.fault((Request) attempt.request())).isNull();
-            assertThat(attempt.deadline().nanos()).isBetween(0L, Api.MAX_BUDGET.toNanos());
+            assertThat(attempt.head().deadline().nanos()).isBetween(0L, Api.MAX_BUDGET.toNanos());
         }
     }
 

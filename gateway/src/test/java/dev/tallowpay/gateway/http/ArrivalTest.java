@@ -37,7 +37,7 @@ class ArrivalTest {
     private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
 
     private final Edge edge = (attempt, done) -> {
-        arrivals.put(((Request) attempt.request()).getKey(), attempt.arrivedAt());
+        arrivals.put(((Request) attempt.request()).getKey(), attempt.head().arrivedAt());
         done.accept(TestGateway.receipt(attempt));
     };
 

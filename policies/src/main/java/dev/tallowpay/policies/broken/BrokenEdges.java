@@ -49,7 +49,7 @@ public final class BrokenEdges {
 
         @Override
         public void submit(Attempt attempt, Consumer<Verdict> done) {
-            if (attempt.flow() != Flow.PAYMENT) {
+            if (attempt.head().flow() != Flow.PAYMENT) {
                 sound.submit(attempt, done);
                 return;
             }

@@ -23,9 +23,10 @@ public final class OpenEdge implements Edge {
 
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
-        CallContext context = CallContext.of(attempt.flow(), attempt.deadline(), attempt.trace());
+        CallContext context =
+                CallContext.of(attempt.head().flow(), attempt.head().deadline(), attempt.trace());
         pricing.call(
-                new Call(context, attempt.shard(), attempt.request().toByteArray()),
+                new Call(context, attempt.head().shard(), attempt.request().toByteArray()),
                 reply -> done.accept(new Verdict(reply, HINT_NANOS, null)));
     }
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import java.net.InetAddress;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,6 +68,25 @@ public final class Roster {
                 .filter(lanes -> shards() % lanes == 0)
                 .max()
                 .orElse(1);
+    }
+
+    /**
+     * The replica, from 0 to 2, that should lead a shard. Shards choose in order, each the one whose machine leads fewest,
+     * and among equals take the zones in turn.
+     */
+    public int preferredLeader(int shard) {
+        Map<InetAddress, Integer> led = new HashMap<>();
+        int chosen = 0;
+        for (int each = 0; each <= shard; each++) {
+            List<Peer> replicas = replicas(each);
+            chosen = IntStream.range(each, each + REPLICAS)
+                    .mapToObj(turn -> turn % REPLICAS)
+                    .min(Comparator.comparing(
+                            replica -> led.getOrDefault(replicas.get(replica).machine(), 0)))
+                    .orElseThrow();
+            led.merge(replicas.get(chosen).machine(), 1, Integer::sum);
+        }
+        return chosen;
     }
 
     public List<Peer> replicas(int shard) {

@@ -26,9 +26,8 @@ final class Peers {
         return node.self().index() % Roster.REPLICAS;
     }
 
-    /** A replica's number is its zone, so this spreads the shards' leaders over the zones. */
     int preferredLeader() {
-        return shard() % Roster.REPLICAS;
+        return node.roster().preferredLeader(shard());
     }
 
     boolean send(int to, Message message) {

@@ -39,18 +39,20 @@ final class Lane {
     private final int lanesOfCaller;
     private final Shifts shifts;
     private final int[] detours;
+    private final boolean fillsMachine;
 
-    private Lane(List<Peer> ring, Part ofRing, Part ofLane, int lanesOfCaller, Shifts shifts) {
+    private Lane(List<Peer> ring, Part ofRing, Part ofLane, int lanesOfCaller, Shifts shifts, int onMachine) {
         this.ring = ring;
         this.ofRing = ofRing;
         this.ofLane = ofLane;
         this.lanesOfCaller = lanesOfCaller;
         this.shifts = shifts;
-        this.detours = detours(ring.size());
+        this.detours = detours(ring.size(), onMachine);
+        this.fillsMachine = onMachine >= NEIGHBOURS;
     }
 
     private Lane(List<Peer> ring, Part ofRing, Part ofLane) {
-        this(ring, ofRing, ofLane, 1, Shifts.none());
+        this(ring, ofRing, ofLane, 1, Shifts.none(), 0);
     }
 
     static Lane of(Roster roster, Peer self, Tier to, int shard) {
@@ -78,7 +80,13 @@ final class Lane {
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
                         self.machine().isLoopbackAddress())
                 : Shifts.none();
-        return new Lane(ring, ofRing, Part.heldBy(self, sharers), lanes, shifts);
+        return new Lane(
+                ring,
+                ofRing,
+                Part.heldBy(self, sharers),
+                lanes,
+                shifts,
+                roster.machinesAreSelfContained() ? ofRing.count() : 0);
     }
 
     private static List<Peer> beside(Peer self, List<Peer> peers) {
@@ -100,6 +108,11 @@ final class Lane {
     int detour(int place, int step) {
         boolean backwards = worksInShifts() && place - (NEIGHBOURS - 1) >= preferred(0, 0);
         return Math.floorMod(backwards ? place - step : place + step, ring.size());
+    }
+
+    /** Whether the calls of an absent peer should all go to the nearest, and not be spread over the detours. */
+    boolean keepsCallsTogether() {
+        return worksInShifts() || fillsMachine;
     }
 
     boolean worksInShifts() {
@@ -125,15 +138,18 @@ final class Lane {
                 .toList();
     }
 
-    /** Neighbours are in other zones. The far detours get round the loss of a whole run of nodes. */
-    private static int[] detours(int ringSize) {
+    /**
+     * The third choice lies beyond a lane that is all on one machine, which may be slow or cold as a whole. The far detours
+     * get round the loss of a run of nodes.
+     */
+    private static int[] detours(int ringSize, int onMachine) {
         int beyond = ringSize - NEIGHBOURS;
-        return beyond <= FAR_DETOURS
-                ? IntStream.range(0, ringSize).toArray()
-                : IntStream.concat(
-                                IntStream.range(0, NEIGHBOURS),
-                                IntStream.rangeClosed(1, FAR_DETOURS)
-                                        .map(i -> NEIGHBOURS + i * beyond / (FAR_DETOURS + 1)))
-                        .toArray();
+        IntStream rest = beyond <= FAR_DETOURS
+                ? IntStream.range(0, ringSize)
+                : IntStream.rangeClosed(1, FAR_DETOURS).map(i -> NEIGHBOURS + i * beyond / (FAR_DETOURS + 1));
+        return IntStream.concat(IntStream.of(0, 1, Math.max(2, onMachine)), rest)
+                .filter(step -> step < ringSize)
+                .distinct()
+                .toArray();
     }
 }

@@ -56,9 +56,13 @@ final class Outgoing extends Connection {
         return probation;
     }
 
-    /** Whether the peer is new, and has as many calls as it is trusted with. */
-    boolean full(long now) {
-        return !probation.allowsAnother(pending.size(), now);
+    int inFlight() {
+        return pending.size();
+    }
+
+    /** Whether the peer has as many calls as it is trusted with. */
+    boolean full() {
+        return !probation.allowsAnother(pending.size());
     }
 
     void call(Call call, long now, Consumer<Reply> done) {

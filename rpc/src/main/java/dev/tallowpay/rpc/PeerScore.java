@@ -6,7 +6,7 @@ package dev.tallowpay.rpc;
  * traffic comes back to one that has healed.
  */
 final class PeerScore {
-    static final double FAILURE_NANOS = 250e6;
+    private static final double FAILURE_NANOS = 250e6;
     private static final double TOLERANCE_NANOS = 10e6;
     private static final double FADE_NANOS = 700e6;
 

@@ -3,7 +3,7 @@ package dev.tallowpay.rpc;
 import java.time.Duration;
 
 /**
- * How many calls a newly connected peer is trusted with at once. Its code and its caches may be cold, and a score would
+ * How many calls a peer that has yet to prove itself is trusted with at once. Its code and its caches may be cold, and a score would
  * show that only after a crowd of calls had waited there. So it starts with one, and earns more by answering promptly.
  */
 final class Probation {
@@ -13,8 +13,7 @@ final class Probation {
     private static final int ANSWERS_PER_CALL = 8;
     private static final int ANSWERS_TO_PASS = 1024;
 
-    /** If its answers are still slow by then, so are most likely everyone's. */
-    private static final long LONGEST_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long NEW_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final long began;
     private int promptAnswers;
@@ -30,9 +29,12 @@ final class Probation {
         }
     }
 
-    boolean allowsAnother(int inFlight, long now) {
-        return promptAnswers == ANSWERS_TO_PASS
-                || inFlight <= promptAnswers / ANSWERS_PER_CALL
-                || now - began > LONGEST_NANOS;
+    boolean allowsAnother(int inFlight) {
+        return promptAnswers == ANSWERS_TO_PASS || inFlight <= promptAnswers / ANSWERS_PER_CALL;
+    }
+
+    /** After this a peer gets the calls of its own lane, however it has answered. Others' it must still earn. */
+    boolean isNew(long now) {
+        return now - began < NEW_NANOS;
     }
 }

@@ -2,6 +2,8 @@ package dev.tallowpay.rpc;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -26,14 +28,22 @@ final class Route implements Service {
 
     private static final Duration HOLD_RECHECK = Duration.ofMillis(5);
 
+    /** What a full peer costs: more than a slow one, and less than one that fails. Ties go to the one with fewest calls. */
+    private static final double FULL_NANOS = 100e6;
+
     private record Candidate(Link link, PeerScore score) {
-        boolean full(long now) {
+        boolean newAndFull(long now) {
             Outgoing connection = link.open();
-            return connection != null && connection.full(now);
+            return connection != null
+                    && connection.full()
+                    && connection.probation().isNew(now);
         }
 
         double cost(long now) {
-            return full(now) ? PeerScore.FAILURE_NANOS : score.cost(now);
+            Outgoing connection = link.open();
+            return connection != null && connection.full()
+                    ? Math.max(score.cost(now), FULL_NANOS + connection.inFlight())
+                    : score.cost(now);
         }
     }
 
@@ -111,7 +121,7 @@ final class Route implements Service {
         int place = lane.preferred(random.nextDouble(), System.currentTimeMillis());
         Candidate preferred = candidate(place);
         boolean present = isUsable(preferred.link);
-        if (present && preferred.score.cheap() && !preferred.full(now)) {
+        if (present && preferred.score.cheap() && !preferred.newAndFull(now)) {
             return preferred;
         }
         int count = findUsable(place);
@@ -121,10 +131,14 @@ final class Route implements Service {
         if (count <= 1) {
             return count == 0 ? null : usable[0];
         }
-        int first = present ? 0 : random.nextInt(count);
+        int first = present || lane.keepsCallsTogether() ? 0 : random.nextInt(count);
         Candidate one = usable[first];
+        if (one.newAndFull(now)) {
+            return Collections.min(
+                    Arrays.asList(usable).subList(0, count), Comparator.comparingDouble(c -> c.cost(now)));
+        }
         Candidate other = usable[(first + 1 + random.nextInt(count - 1)) % count];
-        return random.nextDouble() < PeerScore.spill(one.cost(now), other.cost(now)) ? other : one;
+        return random.nextDouble() < PeerScore.spill(one.score.cost(now), other.cost(now)) ? other : one;
     }
 
     /**

@@ -20,8 +20,8 @@ final class Shifts {
     /** Where all nodes share one machine, a further one brings no CPU, and takes some to compile its code. */
     static final int MAX_TEAM_ON_ONE_MACHINE = 4;
 
-    /** Fills a node's turns, and takes under half of a slow core. */
-    private static final double POST_CALLS_PER_S = 10_000;
+    /** Fills a node's turns, and takes about half of a core. */
+    private static final double POST_CALLS_PER_S = 15_000;
 
     /** A lane this short has few wake-ups to save, and its callers use all of it whenever one node is slow. */
     private static final int SHORT_LANE = 3;

@@ -30,9 +30,9 @@ class LaneTest {
             @ForAll @IntRange(min = 1, max = 40) int shards,
             @ForAll @IntRange(max = 5000) int callsPerGateway) {
         Roster roster = roster(gateways, pricing, shards);
-        // A lane that is longer than a team has spares, until the load calls for all of its nodes.
-        int calls = pricing <= Shifts.MAX_TEAM * roster.lanes() ? callsPerGateway : Integer.MAX_VALUE;
-        assertEvenLoad(roster, calls);
+        assertEvenLoad(roster, Shifts.MAX_TEAM, callsPerGateway);
+        Roster onOneMachine = roster(gateways, pricing, shards, InetAddress.getLoopbackAddress());
+        assertEvenLoad(onOneMachine, Shifts.MAX_TEAM_ON_ONE_MACHINE, callsPerGateway);
     }
 
     @Property(seed = "32", tries = 200)
@@ -67,7 +67,7 @@ class LaneTest {
         Roster roster = roster(40, 120, 10);
 
         assertThat(onDuty(roster, 2_000)).hasSize(1);
-        assertThat(onDuty(roster, 7_000)).hasSize(3);
+        assertThat(onDuty(roster, 10_500)).hasSize(3);
         assertThat(onDuty(roster, 50_000)).hasSize(12);
     }
 
@@ -82,7 +82,7 @@ class LaneTest {
         Set<Integer> used = new HashSet<>();
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
             Lane lane = Lane.of(roster, gateway, Tier.PRICING, 0);
-            lane.carry(2_400);
+            lane.carry(3_600);
             IntStream.range(0, ROUND_MILLIS).forEach(millis -> used.add(lane.preferred(0.5, millis)));
         }
 
@@ -137,7 +137,20 @@ class LaneTest {
             @ForAll @IntRange(max = 9000) int callsPerGateway) {
         int[] sizes = {machines * gateways, machines * pricing, machines, 6};
 
-        assertEvenLoad(roster(sizes, (_, index) -> machine(index % machines)), callsPerGateway);
+        assertEvenLoad(
+                roster(sizes, (_, index) -> machine(index % machines)), machines * Shifts.MAX_TEAM, callsPerGateway);
+    }
+
+    @Test
+    void theSecondChoiceIsOnTheSameMachineAndTheThirdOnTheNext() {
+        Roster roster = roster(new int[] {40, 120, 60, 30}, (_, index) -> machine(index % 12));
+        Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).get(5), Tier.PRICING, 0);
+
+        assertThat(Arrays.stream(lane.detours())
+                        .limit(3)
+                        .mapToObj(step -> lane.ring().get(lane.detour(lane.preferred(0, 0), step))))
+                .extracting(Peer::machine)
+                .containsExactly(machine(5), machine(5), machine(6));
     }
 
     @Test
@@ -149,10 +162,12 @@ class LaneTest {
                 .allMatch(self -> Lane.of(roster, self, Tier.PRICING, 1).preferred(0.5, 0) >= 3);
     }
 
-    private static void assertEvenLoad(Roster roster, int calls) {
+    private static void assertEvenLoad(Roster roster, int team, int callsPerGateway) {
         int gateways = roster.tier(Tier.GATEWAY).size();
         int pricing = roster.tier(Tier.PRICING).size();
         int shards = roster.shards();
+        // A lane that is longer than a team has spares, until the load calls for all of its nodes.
+        int calls = pricing <= team * roster.lanes() ? callsPerGateway : Integer.MAX_VALUE;
         double[] load = new double[pricing];
         int draws = 8 * ROUND_MILLIS;
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {

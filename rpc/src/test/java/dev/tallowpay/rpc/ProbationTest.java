@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 
 class ProbationTest {
     private static final long SLOW = Duration.ofMillis(200).toNanos();
-    private static final long LATER = Duration.ofSeconds(10).toNanos();
 
     private final Probation probation = new Probation(0);
 
@@ -16,16 +15,16 @@ class ProbationTest {
     void aPeerThatAnswersSlowlyKeepsToOneCallHoweverManyItAnswers() {
         answer(5_000, SLOW);
 
-        assertThat(allowedAtOnce(LATER)).isEqualTo(1);
+        assertThat(allowedAtOnce()).isEqualTo(1);
     }
 
     @Test
     void promptAnswersEarnMoreAndASlowOneCostsHalf() {
         answer(320, 0);
-        assertThat(allowedAtOnce(LATER)).isEqualTo(41);
+        assertThat(allowedAtOnce()).isEqualTo(41);
 
         answer(1, SLOW);
-        assertThat(allowedAtOnce(LATER)).isEqualTo(21);
+        assertThat(allowedAtOnce()).isEqualTo(21);
     }
 
     @Test
@@ -33,24 +32,21 @@ class ProbationTest {
         answer(2_000, 0);
         answer(100, SLOW);
 
-        assertThat(probation.allowsAnother(100_000, LATER)).isTrue();
+        assertThat(probation.allowsAnother(100_000)).isTrue();
     }
 
     @Test
-    void itEndsEvenIfEveryAnswerIsSlow() {
-        answer(100, SLOW);
-
-        assertThat(probation.allowsAnother(100_000, Duration.ofMinutes(1).toNanos()))
-                .isTrue();
+    void timeAloneEarnsNothing() {
+        assertThat(probation.isNew(Duration.ofSeconds(10).toNanos())).isTrue();
+        assertThat(probation.isNew(Duration.ofMinutes(1).toNanos())).isFalse();
+        assertThat(allowedAtOnce()).isEqualTo(1);
     }
 
     private void answer(int times, long excessNanos) {
         IntStream.range(0, times).forEach(_ -> probation.answered(excessNanos));
     }
 
-    private long allowedAtOnce(long now) {
-        return IntStream.range(0, 1_000)
-                .filter(inFlight -> probation.allowsAnother(inFlight, now))
-                .count();
+    private long allowedAtOnce() {
+        return IntStream.range(0, 1_000).filter(probation::allowsAnother).count();
     }
 }

@@ -19,14 +19,18 @@ public interface Loop extends Clock, Executor {
     void every(Duration period, Runnable task);
 
     /**
-     * Runs the task whenever the clock reaches a multiple of {@code period} plus {@code phase}. The nodes of one machine
-     * share that clock, so what they send each other then costs each one wake-up. Beats are skipped in a pause.
+     * Runs the task when the clock is next at {@code phase}, from 0 to 1, of a {@code period}. The nodes of one machine
+     * share that clock, so what they all send each other then costs each of them one wake-up.
      */
-    default void onBeat(Duration period, Duration phase, Runnable task) {
-        long untilBeat = period.toNanos() - Math.floorMod(nanos() - phase.toNanos(), period.toNanos());
-        after(Duration.ofNanos(untilBeat), () -> {
+    default void atNextBeat(Duration period, double phase, Runnable task) {
+        long length = period.toNanos();
+        after(Duration.ofNanos(length - Math.floorMod(nanos() - (long) (phase * length), length)), task);
+    }
+
+    default void atEveryBeat(Duration period, double phase, Runnable task) {
+        atNextBeat(period, phase, () -> {
             task.run();
-            onBeat(period, phase, task);
+            atEveryBeat(period, phase, task);
         });
     }
 
@@ -38,6 +42,9 @@ public interface Loop extends Clock, Executor {
      * that, unless the previous turn left it unread.
      */
     long previousPoll();
+
+    /** From now on the loop turns at least this often. Unlike a timer, that costs nothing while it turns anyway. */
+    void limitSleep(Duration longest);
 
     /** For registering further epoll channels with this loop. */
     EventLoop netty();

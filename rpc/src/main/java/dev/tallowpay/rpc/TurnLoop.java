@@ -25,6 +25,7 @@ final class TurnLoop implements Loop {
     private final ManualIoEventLoop netty;
     private final long pauseNanos;
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+    private long longestSleepNanos = UNTIL_WOKEN;
     private long previousPoll = System.nanoTime();
 
     TurnLoop(String name, Duration turnPause) {
@@ -55,7 +56,7 @@ final class TurnLoop implements Loop {
     private void run() {
         while (!netty.isTerminated()) {
             long poll = nanos();
-            int events = netty.run(UNTIL_WOKEN);
+            int events = netty.run(longestSleepNanos);
             boolean wrote = !endOfTurn.isEmpty();
             for (Runnable action = endOfTurn.poll(); action != null; action = endOfTurn.poll()) {
                 runOrReport(action);
@@ -111,6 +112,11 @@ final class TurnLoop implements Loop {
     @Override
     public long previousPoll() {
         return previousPoll;
+    }
+
+    @Override
+    public void limitSleep(Duration longest) {
+        longestSleepNanos = longest.toNanos();
     }
 
     @Override

@@ -4,7 +4,6 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Tier;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,8 @@ final class Neighbours {
     private static final int LARGEST_SINGLE_ROW = 8;
 
     private final Node node;
-    private final double rowsPlace;
+    private final double rowPhase;
+    private final double columnPhase;
     private final List<Peer> row;
     private final List<Peer> column;
     private final List<Peer> oneInEachColumn;
@@ -38,7 +38,8 @@ final class Neighbours {
         int self = node.self().index();
         int width = count <= LARGEST_SINGLE_ROW ? count : (int) Math.ceil(Math.sqrt(count));
         int rowStart = self - self % width;
-        rowsPlace = (double) rowStart / count;
+        rowPhase = (double) rowStart / count;
+        columnPhase = (double) (self % width) / width;
         row = others(IntStream.range(rowStart, Math.min(count, rowStart + width)));
         column = others(IntStream.iterate(self % width, index -> index < count, index -> index + width));
         // The last row may be short; the first row stands in for its missing places.
@@ -56,9 +57,13 @@ final class Neighbours {
         return row;
     }
 
-    /** A moment of the period that is the same for the whole row, and another for each row. */
-    Duration rowsTurnIn(Duration period) {
-        return Duration.ofNanos((long) (rowsPlace * period.toNanos()));
+    /** The members of a row talk at one moment of a period, and each row has its own. */
+    double rowPhase() {
+        return rowPhase;
+    }
+
+    double columnPhase() {
+        return columnPhase;
     }
 
     List<Peer> column() {

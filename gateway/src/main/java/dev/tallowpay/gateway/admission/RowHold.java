@@ -22,7 +22,7 @@ final class RowHold {
                 report -> neighbours.send(neighbours.row(), Topic.TRAFFIC, write(report)));
         neighbours.listen(Topic.TRAFFIC, (from, figures) -> hold.heard(from.index(), read(figures)));
         memory.recall(hold::resume);
-        loop.onBeat(SurgeHold.REPORT_PERIOD, neighbours.rowsTurnIn(SurgeHold.REPORT_PERIOD), hold::report);
+        loop.atEveryBeat(SurgeHold.REPORT_PERIOD, neighbours.rowPhase(), hold::report);
         loop.every(SAVE_PERIOD, () -> {
             if (hold.usualTotal() > 0) {
                 memory.save(hold.usualTotal());

@@ -39,8 +39,8 @@ final class UnansweredIntentions implements IntentionSet {
         int gateways = (neighbours.row().size() + 1) * (neighbours.column().size() + 1);
         gather = GATHER.multipliedBy(Math.max(1, gateways / GATEWAYS_PER_GATHER));
         hashes = new RecentHashes(REMEMBERED, clock);
-        alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn());
-        downColumn = new Digest(Topic.INTENTIONS, neighbours.column());
+        alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn(), neighbours.rowPhase());
+        downColumn = new Digest(Topic.INTENTIONS, neighbours.column(), neighbours.columnPhase());
         neighbours.listen(Topic.INTENTIONS_TO_PASS_ON, (from, digest) -> receive(digest, true));
         neighbours.listen(Topic.INTENTIONS, (from, digest) -> receive(digest, false));
     }
@@ -78,11 +78,13 @@ final class UnansweredIntentions implements IntentionSet {
     private final class Digest {
         private final Topic topic;
         private final List<Peer> readers;
+        private final double phase;
         private final ByteBuffer gathered = ByteBuffer.allocate(MAX_DIGEST_BYTES);
 
-        Digest(Topic topic, List<Peer> readers) {
+        Digest(Topic topic, List<Peer> readers, double phase) {
             this.topic = topic;
             this.readers = readers;
+            this.phase = phase;
             send(); // Opens the links before they are needed.
         }
 
@@ -94,7 +96,7 @@ final class UnansweredIntentions implements IntentionSet {
                 send();
             }
             if (gathered.position() == 0) {
-                loop.after(gather, this::send);
+                loop.atNextBeat(gather, phase, this::send);
             }
             gathered.putLong(intention);
         }

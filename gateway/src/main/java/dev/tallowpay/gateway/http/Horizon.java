@@ -27,7 +27,7 @@ final class Horizon {
         this.loop = loop;
         this.poll = loop.previousPoll();
         this.horizon = poll;
-        loop.every(TICK, this::advance);
+        loop.limitSleep(TICK);
     }
 
     long nanos() {
@@ -37,7 +37,10 @@ final class Horizon {
 
     void socketRead() {
         advance();
-        socketsThisTurn++;
+        if (++socketsThisTurn == CROWD) {
+            // If no read follows soon, the next one must not take this for the latest turn.
+            loop.after(TICK, this::advance);
+        }
     }
 
     private void advance() {

@@ -90,6 +90,9 @@ public class VirtualLoop implements Loop {
     }
 
     @Override
+    public void limitSleep(Duration longest) {}
+
+    @Override
     public EventLoop netty() {
         throw new UnsupportedOperationException("a simulated process has no sockets");
     }

@@ -36,3 +36,21 @@ Two more were only reasoned about.
 
 That p99 within 50 ms at capacity needs a target under 50 ms. Below capacity there is no standing queue, so the target does not matter there. It only decides
 what happens in a bad second, and then it chose between a slow answer and a retry that came 10 to 30 s later.
+
+## Short queues for the guilty only
+
+The outside audit then sent honest checkouts at 20% of capacity beside a crowd at three times capacity. They were 97.6 to 98.6% good beside a crowd of carts and reads,
+and 97.7 to 99.9% beside one shopper. We had counted on the last third of a limit and on the order of the targets. But a swamped gateway's limits hold about 30 ms of work, so that third was a
+few calls, and any hiccup overflowed it.
+
+| Option | |
+|---|---|
+| Keep three quarters of the limit for light callers | Not built. A large honest merchant would be refused in hiccups that the queue is there to absorb. |
+| Do not count refusals of heavy callers as demand | Not built. One shopper could then keep everyone waiting 200 ms. |
+| **Hold light callers against their own work in flight; judge swamping for each class, and pass it downwards only** | Kept. [The audit](../docs/audit.md) has the figures. |
+
+## The gateway's lateness was not the scheduler
+
+With the machine full, gateways fell 50 to 200 ms behind. Their loops waited for a CPU a third of the time, so we tried inner tiers at niceness 19 (waits of 27 to 33 ms in each 100, against 33 to 42), a scheduling
+slice of 0.3 ms (42), both (29 to 31), and both with a core kept free (31). Refusal p99 was 89 to 196 ms in all of them, with no order. The collector's log had the answer: three young collections a second, of 30 ms on average and often 60 to 120.
+Each copied the calls in flight, so a deeper queue made longer pauses, and each call still held its parsed request. It now holds only its `Head`.

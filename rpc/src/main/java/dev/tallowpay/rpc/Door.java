@@ -50,28 +50,28 @@ final class Door implements Service {
             return;
         }
         Feedback feedback = context.feedback();
-        var visit = new Visit(call, sidingOf(call), done);
+        var live = new LiveCall(call, sidingOf(call), done);
         InnerBudget budget = budgets[context.flow().ordinal()];
         // The store calls nobody, so it has no burst to pass on.
         if (node.self().tier() != Tier.STORE && !context.probe()) {
-            if (visit.siding.isBunched(feedback.lateNanos(), now)) {
-                visit.holdOrRefuse(Cause.OVERLOADED);
+            if (live.siding.isBunched(feedback.lateNanos(), now)) {
+                live.holdOrRefuse(Cause.OVERLOADED);
                 return;
             }
             budget.observeWait(feedback.queuedNanos());
         }
-        boolean displaced = context.retry() && !context.probe() && visit.siding.occupied();
+        boolean displaced = context.retry() && !context.probe() && live.siding.occupied();
         if (displaced || !budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
-            if (visit.accepted()) {
-                visit.holdOrRefuse(Cause.RETRY_BUDGET);
+            if (live.accepted()) {
+                live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {
                 refuse(context, Cause.RETRY_BUDGET, done);
             }
             return;
         }
-        start(call, visit, now);
+        start(call, live, now);
         if (!context.retry()) {
-            visit.siding.onFirstAttempt(feedback.retryShare());
+            live.siding.onFirstAttempt(feedback.retryShare());
         }
     }
 
@@ -100,12 +100,12 @@ final class Door implements Service {
     }
 
     /** One live call's stay in this node. It takes the handler's reply. */
-    private final class Visit implements Consumer<Reply> {
+    private final class LiveCall implements Consumer<Reply> {
         private final Call call;
         private final Siding siding;
         private final Consumer<Reply> done;
 
-        Visit(Call call, Siding siding, Consumer<Reply> done) {
+        LiveCall(Call call, Siding siding, Consumer<Reply> done) {
             this.call = call;
             this.siding = siding;
             this.done = done;

@@ -26,6 +26,9 @@ final class Allowance {
 
     private final Trickle tokens;
 
+    /** Runs dry only if first attempts come faster than chance explains. */
+    private final Trickle plausible;
+
     /** Until when requests that are not new may well be among those that look it. */
     private long doubtUntil;
 
@@ -36,6 +39,7 @@ final class Allowance {
 
     Allowance(long now) {
         tokens = new Trickle(0, Double.MAX_VALUE, now);
+        plausible = new Trickle(0, Double.MAX_VALUE, now);
         doubtUntil = now;
         lendingFrom = now - 2 * WINDOW_NANOS;
     }
@@ -64,13 +68,16 @@ final class Allowance {
     }
 
     boolean take(Rank rank, long now) {
+        if (rank != Rank.RETRY && !plausible.tryTake(now)) {
+            doubt(now);
+            adjust(now);
+        }
         if (tokens.tryTake(now, rank.keptPart())) {
             return true;
         }
         if (rank == Rank.RETRY) {
             return false;
         }
-        doubt(now);
         boolean lends = now - lendingFrom < LENDING_NANOS && lent + 1 < share * (total(now) - usual - Math.sqrt(usual));
         lent += lends ? 1 : 0;
         adjust(now);
@@ -84,6 +91,7 @@ final class Allowance {
     private void adjust(long now) {
         double rate = share * total(now);
         tokens.adjust(Math.max(0, rate - (repaying(now) ? lent : 0)), Math.sqrt(rate), now);
+        plausible.adjust(share * CEILING * usual, 2 * Math.sqrt(rate), now);
     }
 
     private boolean repaying(long now) {

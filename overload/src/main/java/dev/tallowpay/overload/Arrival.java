@@ -11,6 +11,11 @@ public interface Arrival {
     /** A hash that all the attempts of one request share. */
     long intention();
 
+    /** A well-mixed hash of whoever sent it; 0 if that is unknown. */
+    default long caller() {
+        return 0;
+    }
+
     /** Whether the request is a write with an idempotency key. */
     boolean keyed();
 

@@ -27,32 +27,48 @@ public final class Reception {
     private final TicketOffice tickets;
     private final SurgeHold hold;
     private final Vacancies vacancies;
+    private final Witnesses witnesses = new Witnesses();
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
+    /** For an edge of one server. */
     public Reception(Clock clock, IntentionSet unanswered, SurgeHold hold) {
+        this(clock, unanswered, hold, 1);
+    }
+
+    public Reception(Clock clock, IntentionSet unanswered, SurgeHold hold, int servers) {
         this.clock = clock;
         this.unanswered = unanswered;
         this.tickets = new TicketOffice(clock);
         this.hold = hold;
-        this.vacancies = new Vacancies(clock);
+        this.vacancies = new Vacancies(clock, servers);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
     /** Call it for every attempt, also for one that has expired. */
     public Visit recognise(Arrival attempt, RetryPath path) {
         Visit visit = kindOf(attempt);
-        if (attempt.patienceNanos() > 0) {
+        boolean believed = believed(attempt, visit);
+        if (attempt.patienceNanos() > 0 && believed) {
             visit = countAgainstVacancies(attempt, visit);
         }
         if (visit == Visit.FIRST) {
             path.note(attempt, account -> account.firstAttempt(hold.ownPart()));
-        } else if (visit == Visit.WALK_IN && attempt.number() > 1 && !unanswered.contains(attempt.intention())) {
+        } else if (visit == Visit.WALK_IN
+                && believed
+                && attempt.number() > 1
+                && !unanswered.contains(attempt.intention())) {
             // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
             path.note(attempt, ReturnAccount::unbookedReturn);
         }
         return visit;
+    }
+
+    /** Anybody can claim to retry, so one caller's word must not take everybody's slots. */
+    private boolean believed(Arrival attempt, Visit visit) {
+        boolean onlyItsWord = visit == Visit.WALK_IN && (attempt.number() > 1 || attempt.ticket() != null);
+        return !onlyItsWord || witnesses.believes(attempt.caller(), clock.nanos());
     }
 
     /** Whether a caller who met silence may come now. If so, a place is kept for it. */
@@ -65,7 +81,7 @@ public final class Reception {
         if (attempt.number() <= 1) {
             // A backlog earns nothing: its callers' seconds are over.
             if (visit == Visit.FIRST && !stale(attempt)) {
-                vacancies.firstAttempt();
+                vacancies.firstAttempt(clock.nanos() - attempt.arrivedAt(), hold.invitingPart());
             }
         } else if (attempt.ticket() == null && vacancies.claim()) {
             return Visit.BOOKED;
@@ -133,7 +149,9 @@ public final class Reception {
         }
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
-        OptionalLong wait = holdsSlot || gone ? OptionalLong.empty() : path.book(attempt, patienceLeft(attempt));
+        OptionalLong wait = holdsSlot || gone || !believed(attempt, visit)
+                ? OptionalLong.empty()
+                : path.book(attempt, hold.invitingPart(), patienceLeft(attempt));
         return hint(attempt, wait, path.backlogNanos());
     }
 

@@ -14,9 +14,20 @@ public final class RetryBudget {
     /** Funding runs a little ahead of booking, so that chance alone does not turn a booked caller away. */
     private static final double FUNDING_MARGIN = 1.05;
 
+    /** Walk-ins can always fill the budget, so they must not have the margin. */
+    private static final double WALK_IN_COST = 1.15;
+
     private static final double MIN_SAVINGS = 3;
+
+    /** The most that all the budgets of an edge together may save beyond their traffic's worth. */
+    private static final double EDGE_SAVINGS = 24;
+
     private static final double SAVINGS_SECONDS = 0.003;
     private static final double MIN_OVERDRAFT = 32;
+
+    /** Budgets that divide some traffic divide the overdraft too, down to what chance needs. */
+    private static final double MIN_DIVIDED_OVERDRAFT = 10;
+
     private static final double OVERDRAFT_SECONDS = 0.02;
 
     /** Reading the rate takes two exponentials, too many for every call, and it hardly moves in this time. */
@@ -25,11 +36,26 @@ public final class RetryBudget {
     private final Clock clock;
     private final RateMeter firstAttempts;
     private final Trickle whenQuiet;
-    private double balance = MIN_SAVINGS;
-    private double maxSavings = MIN_SAVINGS;
+    private final double minSavings;
+    private final double minOverdraft;
+    private double balance;
+    private double maxSavings;
+
+    /** What walk-ins have gathered towards the next one's cost, where the savings are too small to pay it at once. */
+    private double gathered;
+
     private long maxSavingsAt;
 
     public RetryBudget(Clock clock) {
+        this(clock, 1);
+    }
+
+    /** For one of so many budgets that divide some traffic between them. */
+    RetryBudget(Clock clock, int budgets) {
+        minSavings = Math.max(MAX_SHARE * FUNDING_MARGIN, Math.min(MIN_SAVINGS, EDGE_SAVINGS / budgets));
+        minOverdraft = Math.max(MIN_DIVIDED_OVERDRAFT, MIN_OVERDRAFT / budgets);
+        balance = minSavings;
+        maxSavings = minSavings;
         this.clock = clock;
         this.firstAttempts = new RateMeter(clock.nanos());
         this.maxSavingsAt = clock.nanos();
@@ -42,7 +68,7 @@ public final class RetryBudget {
         firstAttempts.record(now);
         balance += share * FUNDING_MARGIN;
         if (now - maxSavingsAt >= MAX_SAVINGS_AGE_NANOS) {
-            maxSavings = Math.max(MIN_SAVINGS, firstAttempts.perSecond(now) * SAVINGS_SECONDS);
+            maxSavings = Math.max(minSavings, firstAttempts.perSecond(now) * SAVINGS_SECONDS);
             maxSavingsAt = now;
         }
         balance = Math.min(balance, maxSavings);
@@ -50,22 +76,30 @@ public final class RetryBudget {
 
     /** For a retry that comes at the time it was given, or that a tier above has already admitted. */
     public synchronized boolean admitBooked() {
-        long now = clock.nanos();
-        double overdraft = Math.max(MIN_OVERDRAFT, firstAttempts.perSecond(now) * OVERDRAFT_SECONDS);
-        return spendDownTo(-overdraft) || whenQuiet.tryTake(now);
+        return overdraw() || whenQuiet.tryTake(clock.nanos());
     }
 
     /** For any other retry. */
     public synchronized boolean admitWalkIn() {
-        return spendDownTo(0);
+        return gather(WALK_IN_COST);
     }
 
-    public synchronized double firstAttemptsPerSecond() {
-        return firstAttempts.perSecond(clock.nanos());
+    /** Pays for a retry that is to come shortly, if there is credit in hand. */
+    synchronized boolean reserve() {
+        return gather(1);
     }
 
-    private boolean spendDownTo(double floor) {
-        if (balance - 1 < floor) {
+    private boolean gather(double cost) {
+        double wanted = cost - gathered;
+        double taken = Math.max(0, Math.min(wanted, balance));
+        balance -= taken;
+        gathered = taken < wanted ? gathered + taken : 0;
+        return taken >= wanted;
+    }
+
+    private boolean overdraw() {
+        double overdraft = Math.max(minOverdraft, firstAttempts.perSecond(clock.nanos()) * OVERDRAFT_SECONDS);
+        if (balance - 1 < -overdraft) {
             return false;
         }
         balance--;

@@ -1,6 +1,5 @@
 package dev.tallowpay.overload;
 
-import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -9,15 +8,10 @@ import java.util.function.Consumer;
  * allows. Not thread-safe.
  */
 public final class RetryPath {
-    /** An edge with fewer first attempts a second than this is no danger to anybody. */
-    private static final double QUIET_EDGE_RATE = 10;
-
-    private static final long DESERTED_NANOS = Duration.ofMillis(500).toNanos();
-
     private final Clock clock;
     private final PathGroup group;
     private final double ownShare;
-    private final RetryBudget budget;
+    private final RetryBudget ownBudget;
     private final Returns returns;
     private final BurstGuard bursts;
     private volatile double share;
@@ -26,7 +20,7 @@ public final class RetryPath {
         this.clock = clock;
         this.group = group;
         this.ownShare = ownShare;
-        this.budget = new RetryBudget(clock);
+        this.ownBudget = new RetryBudget(clock, group.pathsInEdge());
         this.returns = new Returns(clock);
         this.bursts = new BurstGuard(clock);
         this.share = ownShare;
@@ -40,16 +34,24 @@ public final class RetryPath {
 
     void fund() {
         group.firstAttempts.record(clock.nanos());
-        budget.fund(share);
+        budget().fund(group.leftByCopies(share));
+    }
+
+    /** Notes whether the answer to what passed as a first attempt showed its key to have been used before. */
+    public void observeAnswer(boolean copy) {
+        group.observeAnswer(copy);
     }
 
     boolean admits(Visit retry) {
-        return (retry == Visit.BOOKED ? budget.admitBooked() : budget.admitWalkIn()) && !bursts.displacesRetry();
+        return (retry == Visit.BOOKED ? budget().admitBooked() : budget().admitWalkIn()) && !bursts.displacesRetry();
     }
 
-    /** Whether first attempts have stopped, and with them the budget's income. */
+    private RetryBudget budget() {
+        return group.sparse() ? group.budget : ownBudget;
+    }
+
     boolean deserted() {
-        return group.firstAttempts.nanosSinceLast(clock.nanos()) > DESERTED_NANOS;
+        return group.deserted(clock.nanos());
     }
 
     /** Notes how long an attempt waited to be read. See {@link BurstGuard}. */
@@ -65,10 +67,10 @@ public final class RetryPath {
         }
     }
 
-    OptionalLong book(Arrival attempt, long patienceNanos) {
-        boolean quietEdge = group.firstAttempts.perSecond(clock.nanos()) < QUIET_EDGE_RATE;
+    OptionalLong book(Arrival attempt, double part, long patienceNanos) {
         Returns booking = group.sparse(attempt) ? group.returns : returns;
-        return booking.of(attempt).book(attempt.intention(), share, quietEdge, patienceNanos);
+        return booking.of(attempt)
+                .book(attempt.intention(), part * group.leftByCopies(share), group.quiet(clock.nanos()), patienceNanos);
     }
 
     public long backlogNanos() {

@@ -47,7 +47,9 @@ final class ReturnAccount {
         if (quietEdge) {
             return book.book(share * Math.max(QUIET_FLOOR, usual.perSecond(now)), patienceNanos);
         }
-        double room = RetryBudget.MAX_SHARE - unbooked.perSecond(now) / Math.max(BUSY_FLOOR, firsts.perSecond(now));
+        // The book keeps the highest of all the rates that it is given, so chance must not make them too high.
+        double returning = unbooked.perSecond(now) + 2 * Math.sqrt(unbooked.perSecond(now));
+        double room = RetryBudget.MAX_SHARE - returning / Math.max(BUSY_FLOOR, firsts.perSecond(now));
         return book.book(Math.min(share, room) * Math.max(BUSY_FLOOR, usual.perSecond(now)), patienceNanos);
     }
 

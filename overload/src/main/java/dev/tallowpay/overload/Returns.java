@@ -13,6 +13,10 @@ record Returns(ReturnAccount stating, ReturnAccount others) {
         return attempt.patienceNanos() > 0 ? stating : others;
     }
 
+    double usualPerSecond() {
+        return stating.usualPerSecond() + others.usualPerSecond();
+    }
+
     long backlogNanos() {
         return Math.max(stating.backlogNanos(), others.backlogNanos());
     }

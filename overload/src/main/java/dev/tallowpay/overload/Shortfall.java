@@ -15,8 +15,11 @@ final class Shortfall {
     /** A rate that has lasted this long since a silence is no longer that fault's doing. */
     private static final long SETTLED_NANOS = Duration.ofSeconds(12).toNanos();
 
-    /** A shortfall of this span's traffic fits under the bound. */
-    private static final long HARMLESS_NANOS = Duration.ofMillis(40).toNanos();
+    /** A shortfall that is surely below this span's traffic is no delay worth watching. */
+    private static final long HARMLESS_NANOS = Duration.ofMillis(60).toNanos();
+
+    /** A shortfall of this span's traffic, a second after a short silence, shows that the link has stayed slow. */
+    private static final long DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
     /** How far the usual rate may be off. A surplus beyond that is growth. */
     private static final double RATE_ERROR = 0.025;
@@ -33,6 +36,7 @@ final class Shortfall {
     private long silenceAt;
     private long reviewAt;
     private boolean mayBePause = true;
+    private boolean mayBeDelay;
 
     Shortfall(double perSecond, double arrivals, long now) {
         this.perSecond = perSecond;
@@ -46,6 +50,7 @@ final class Shortfall {
     void add(long silenceNanos, int servers, double arrivals, long now) {
         if (silenceNanos < SHORTEST_FIRM_NANOS) {
             dueFrom -= silenceNanos / servers;
+            mayBeDelay |= silenceNanos > 0;
         } else {
             // Callers who have failed over may come twice, so what the others have seen meanwhile does not count.
             raiseTo(Math.min(silenceNanos, LONGEST_LATE_NANOS), arrivals, now);
@@ -70,10 +75,18 @@ final class Shortfall {
      * usual rate, and only a clear surplus settles it.
      */
     boolean madeUp(double arrivals, long now) {
-        boolean madeUp = missingNanos(arrivals, now) < (mayBePause ? HARMLESS_NANOS : -RATE_ERROR * (now - dueFrom));
+        long missing = missingNanos(arrivals, now);
+        double chance = 2e9 * Math.sqrt(Math.max(0, arrivals - arrivalsBefore)) / perSecond;
+        boolean madeUp =
+                missing < (mayBePause ? HARMLESS_NANOS - chance : -Math.max(chance, RATE_ERROR * (now - dueFrom)));
+        mayBeDelay &= !mayBePause || missing > DELAY_NANOS;
         mayBePause = false;
         reviewAt = now + REVIEW_NANOS;
         return madeUp;
+    }
+
+    boolean mayBeDelay(long now) {
+        return mayBeDelay && !outdated(now);
     }
 
     boolean outgrownBy(double newPerSecond) {

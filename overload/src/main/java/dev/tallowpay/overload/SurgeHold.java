@@ -26,6 +26,11 @@ public final class SurgeHold {
 
     private static final double UNMARKED_MEMORY = 256;
 
+    /** Invitations at this part of the full share fit under the bound even if a whole second's worth overlaps. */
+    private static final double CAUTIOUS_PART = 0.6;
+
+    private static final long LEARNING_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** Who gets the last of the allowance. */
     enum Rank {
         MARKED_FIRST,
@@ -56,6 +61,7 @@ public final class SurgeHold {
     private final Allowance allowance;
     private @Nullable Shortfall shortfall;
     private double unmarkedShare;
+    private long learnedAt;
 
     /** For a server that stands alone. */
     public SurgeHold(Clock clock) {
@@ -70,6 +76,7 @@ public final class SurgeHold {
         watch = new SilenceWatch(now);
         row = new RowTraffic(now);
         allowance = new Allowance(now);
+        learnedAt = now;
     }
 
     /**
@@ -107,6 +114,16 @@ public final class SurgeHold {
     boolean hasRoom() {
         long now = clock.nanos();
         return !holding(now) || allowance.has(Rank.RETRY, now);
+    }
+
+    /**
+     * The part of the retry share to invite callers back at. An invitation that crosses a slow link is taken up late, on
+     * top of those that are sent once the link is quick again. And a new process has yet to learn its rates, and how many
+     * callers the last one invited.
+     */
+    double invitingPart() {
+        long now = clock.nanos();
+        return now - learnedAt < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
     }
 
     /** See {@link RowTraffic#ownPart}. */
@@ -151,6 +168,7 @@ public final class SurgeHold {
             long now = clock.nanos();
             row.expect(servers, now + Shortfall.LONGEST_LATE_NANOS);
             row.settleAt(usualTotal);
+            learnedAt = now + LEARNING_NANOS;
             watch.resume(gap.toNanos());
             // It has also forgotten which requests were turned away, and their retries will look new.
             hold(gap.toNanos(), now).raiseTo(Shortfall.LONGEST_LATE_NANOS, row.arrivals(now), now);

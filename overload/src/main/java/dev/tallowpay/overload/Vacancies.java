@@ -11,26 +11,34 @@ final class Vacancies {
     /** A caller who was told to come and has not by then has gone. */
     private static final long PROMISE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** With the budget's margin this is a little over what a full book takes. */
+    private static final double SHARE = 0.162;
+
     private final Clock clock;
     private final RetryBudget arrivals;
+    private final BurstGuard bursts;
     private final Trickle whenQuiet;
     private long promised;
     private long promisedAt;
 
-    Vacancies(Clock clock) {
+    /** @param servers how many servers share the allowance of a quiet edge */
+    Vacancies(Clock clock, int servers) {
         this.clock = clock;
-        arrivals = new RetryBudget(clock);
-        whenQuiet = new Trickle(1, 4, clock.nanos());
+        arrivals = new RetryBudget(clock, servers);
+        bursts = new BurstGuard(clock);
+        whenQuiet = new Trickle(1.0 / servers, Math.max(1, 4.0 / servers), clock.nanos());
     }
 
-    void firstAttempt() {
-        arrivals.fund(RetryBudget.MAX_SHARE);
+    /** Counts a first attempt that waited so long to be read, and earns a part of the usual room. */
+    void firstAttempt(long waitedNanos, double part) {
+        bursts.observe(waitedNanos);
+        arrivals.fund(part * SHARE);
     }
 
     /** Keeps a place for one caller, if there is room. */
     boolean promise() {
         long now = clock.nanos();
-        if (!arrivals.admitWalkIn() && !whenQuiet.tryTake(now)) {
+        if (!(arrivals.reserve() && !bursts.displacesRetry()) && !whenQuiet.tryTake(now)) {
             return false;
         }
         promised = outstanding(now) + 1;

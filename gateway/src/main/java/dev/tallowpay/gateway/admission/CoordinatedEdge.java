@@ -64,12 +64,14 @@ public final class CoordinatedEdge implements Edge {
         observer = node.observer();
         pricing = node.dependency(Tier.PRICING);
         metrics = new EdgeMetrics(node.metrics());
-        paths = new Paths(clock, node.roster().shards(), retryShare, metrics);
+        int gateways = node.roster().tier(Tier.GATEWAY).size();
+        paths = new Paths(clock, node.roster().shards(), gateways, retryShare, metrics);
         var neighbours = new Neighbours(node);
         reception = new Reception(
                 clock,
                 new UnansweredIntentions(loop, clock, neighbours),
-                RowHold.start(loop, clock, neighbours, memory));
+                RowHold.start(loop, clock, neighbours, memory),
+                gateways);
         staleWork = new StaleWorkFilter(loop);
         catchUp = new CatchUp(loop.nanos());
         lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
@@ -132,6 +134,9 @@ public final class CoordinatedEdge implements Edge {
             observer.started(WorkObserver.Work.HANDLER, context, now);
             pricing.call(new Call(context, head.shard(), attempt.request().toByteArray()), reply -> {
                 path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
+                if (visit == Visit.FIRST && reply instanceof Reply.Answer answer) {
+                    path.observeAnswer(Replays.is(answer));
+                }
                 end.accept(reply);
             });
         });

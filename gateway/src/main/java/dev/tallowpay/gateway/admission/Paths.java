@@ -15,12 +15,12 @@ final class Paths {
     private final PathGroup[] groups;
     private final @Nullable RetryPath[][] paths;
 
-    Paths(Clock clock, int shards, double ownShare, EdgeMetrics metrics) {
+    Paths(Clock clock, int shards, int gateways, double ownShare, EdgeMetrics metrics) {
         this.clock = clock;
         this.ownShare = ownShare;
         this.metrics = metrics;
         this.groups = Arrays.stream(Flow.values())
-                .map(flow -> new PathGroup(clock, shards))
+                .map(flow -> new PathGroup(clock, shards, gateways))
                 .toArray(PathGroup[]::new);
         this.paths = new RetryPath[Flow.values().length][shards];
     }

@@ -70,6 +70,38 @@ class AmplificationTest {
         assertThat(figures.finished()).isGreaterThan(0.9);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5})
+    void holdsWhenEachOfManyGatewaysSeesThreeCallsASecond(double foreignShare) {
+        var load = new Load(160, 480, 30, foreignShare, 40);
+
+        Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 160, CALM_S, CALM_S + 4)), 1);
+
+        assertThat(figures.finished()).isGreaterThan(0.9);
+    }
+
+    @Test
+    void holdsWhenGatewaysComeBackIntoTroubleAfterALongAbsence() {
+        withinBound(
+                new Load(3, 3000, 30, 0),
+                List.of(
+                        new Mishap(Kind.RESET, 1, CALM_S, CALM_S + 35),
+                        new Mishap(Kind.BROWNOUT, 3, CALM_S + 33, CALM_S + 45)),
+                1);
+    }
+
+    @Test
+    void leavesSlackWhenTicketsCrossALinkWhoseDelayEnds() {
+        Figures figures = withinBound(
+                new Load(2, 2500, 10, 0),
+                List.of(
+                        new Mishap(Kind.DROP, 2, CALM_S, CALM_S + 4),
+                        new Mishap(Kind.DELAY, 2, CALM_S + 5, CALM_S + 9)),
+                1);
+
+        assertThat(figures.atGateways()).isLessThan(1.175);
+    }
+
     @Test
     void aSmallFleetHasItsRetryBudgetSoonAfterASilence() {
         Figures figures =

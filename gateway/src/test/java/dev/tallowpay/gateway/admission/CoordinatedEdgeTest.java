@@ -4,7 +4,9 @@ import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,6 +137,49 @@ class CoordinatedEdgeTest {
             assertThat(Arrays.stream(bench.forwarded, from, from + 10).sum())
                     .isGreaterThan((int) (0.9 * 2 * PER_GATEWAY));
         }
+    }
+
+    @Test
+    void oneCallerWhoPassesNewKeysOffAsRetriesTakesNobodysTicket() {
+        var bench = new EdgeBench(1);
+        for (long at = 0; at < 20 * SECOND; at += SECOND / 2000) {
+            bench.at(at, () -> bench.checkOut(0, 77, random.nextLong(), 2, PATIENCE, null, verdict -> {}));
+        }
+        firstAttempts(bench, 1, (gateway, at) -> {
+            ours.hit += bench.down ? 1 : 0;
+            sendOurs(bench, gateway, random.nextLong(), 1, at + PATIENCE, null, bench.down);
+        });
+        bench.runUntil(10 * SECOND);
+        bench.down = true;
+        bench.runUntil(11 * SECOND);
+        bench.down = false;
+        bench.runUntil(50 * SECOND);
+
+        assertThat(ours.share()).isGreaterThanOrEqualTo(0.99);
+    }
+
+    @Test
+    void keysThatAreSentTwiceAtOnceTakeThePlaceOfRetries() {
+        var bench = new EdgeBench(2);
+        Service plain = bench.pricing;
+        Reply replay = Reply.Answer.of(
+                Response.newBuilder().setRequestId("r").setReplayed(true).build());
+        firstAttempts(bench, 2, (gateway, at) -> {
+            long key = random.nextLong();
+            sendOurs(bench, gateway, key, 1, at + PATIENCE, null, false);
+            if (!bench.down && random.nextDouble() < 0.05) {
+                bench.pricing = (call, done) -> plain.call(call, _ -> done.accept(replay));
+                bench.checkOut(1 - gateway, key, 0, 0, null, verdict -> {});
+                bench.pricing = plain;
+            }
+        });
+        bench.runUntil(10 * SECOND);
+        bench.down = true;
+        bench.runUntil(14 * SECOND);
+        bench.down = false;
+        bench.runUntil(50 * SECOND);
+
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
     }
 
     private void firstAttempts(EdgeBench bench, int gateways, BiConsumer<Integer, Long> travel) {

@@ -71,6 +71,17 @@ final class EdgeBench {
             long patienceNanos,
             @Nullable String ticket,
             Consumer<Verdict> done) {
+        checkOut(gateway, intention, intention, number, patienceNanos, ticket, done);
+    }
+
+    void checkOut(
+            int gateway,
+            long caller,
+            long intention,
+            int number,
+            long patienceNanos,
+            @Nullable String ticket,
+            Consumer<Verdict> done) {
         edges.get(gateway)
                 .submit(
                         new Attempt(
@@ -80,7 +91,7 @@ final class EdgeBench {
                                         intention,
                                         true,
                                         false,
-                                        intention,
+                                        caller,
                                         nanos(),
                                         new Deadline(nanos() + 2 * SECOND),
                                         number,

@@ -29,7 +29,7 @@ record Mishap(Kind kind, int gateways, double fromS, double toS) {
         DROP,
         /** The callers' packets are kept, and delivered at the end. */
         HOLD,
-        /** The callers' packets take 200 ms longer. */
+        /** Packets from and to the callers take 200 ms longer. */
         DELAY;
 
         boolean behindGateways() {

@@ -192,6 +192,12 @@ final class Simulation {
                         each -> !each.kind().behindGateways() && each.kind() != Kind.DELAY && each.hits(gateway, at));
     }
 
+    /** When a packet that is sent at this time, either way, has crossed the callers' link. */
+    private long crossed(int gateway, long at) {
+        Mishap delay = active(Kind.DELAY, gateway, at);
+        return delay == null ? at : Math.min(at + 200 * MILLI, delay.to(gateway));
+    }
+
     private @Nullable Mishap active(Kind kind, int gateway, long at) {
         for (Mishap mishap : mishaps) {
             if (mishap.kind() == kind && mishap.hits(gateway, at)) {
@@ -270,11 +276,13 @@ final class Simulation {
 
         private void greet(int gateway) {
             count(greetings);
-            boolean replies = repliesToSurvey(gateway, bench.nanos());
-            Welcome welcome = !replies ? Welcome.NONE : bench.promiseRoom(gateway) ? Welcome.ROOM : Welcome.NO_ROOM;
-            bench.at(
-                    bench.nanos() + (replies ? GREETING_TAKES : Survey.REPLY_WITHIN_NANOS),
-                    () -> next(intention.greeted(welcome, bench.nanos(), random)));
+            Consumer<Welcome> end = welcome -> next(intention.greeted(welcome, bench.nanos(), random));
+            if (!repliesToSurvey(gateway, bench.nanos())) {
+                bench.at(bench.nanos() + Survey.REPLY_WITHIN_NANOS, () -> end.accept(Welcome.NONE));
+                return;
+            }
+            Welcome welcome = bench.promiseRoom(gateway) ? Welcome.ROOM : Welcome.NO_ROOM;
+            bench.at(crossed(gateway, bench.nanos() + GREETING_TAKES), () -> end.accept(welcome));
         }
 
         private Survey survey(long at) {
@@ -335,15 +343,14 @@ final class Simulation {
         private long arrival(int gateway, long now) {
             Mishap freeze = active(Kind.FREEZE, gateway, now);
             Mishap hold = active(Kind.HOLD, gateway, now);
-            Mishap delay = active(Kind.DELAY, gateway, now);
             if (freeze != null && freeze.to(gateway) - freeze.from() > BUDGET) {
                 return -1;
             }
             if (hold != null) {
                 return hold.to(gateway);
             }
-            if (delay != null) {
-                return Math.min(now + 200 * MILLI, delay.to(gateway));
+            if (active(Kind.DELAY, gateway, now) != null) {
+                return crossed(gateway, now);
             }
             for (long sent : TCP_SENDS) {
                 if (active(Kind.DROP, gateway, now + sent) == null) {
@@ -372,7 +379,14 @@ final class Simulation {
                     Trace.NONE,
                     key,
                     1);
-            bench.submit(gateway, attempt, end);
+            bench.submit(gateway, attempt, verdict -> {
+                long back = crossed(gateway, bench.nanos());
+                if (back == bench.nanos()) {
+                    end.accept(verdict);
+                } else {
+                    bench.at(back, () -> end.accept(verdict));
+                }
+            });
         }
     }
 }

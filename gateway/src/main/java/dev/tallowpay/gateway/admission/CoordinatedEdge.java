@@ -95,6 +95,11 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
+    public void alsoDismissed(Flow flow) {
+        metrics.dismissed(flow);
+    }
+
+    @Override
     public boolean promiseRoom() {
         boolean room = reception.promiseRoom();
         metrics.greeted(room);

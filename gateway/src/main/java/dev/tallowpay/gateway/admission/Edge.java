@@ -35,6 +35,9 @@ public interface Edge {
         return false;
     }
 
+    /** Counts an attempt that was refused unread without asking, because it came with one that {@link #dismisses} did. */
+    default void alsoDismissed(Flow flow) {}
+
     /**
      * Asked next, so that a refusal which no body could change does not cost the parsing of one.
      *

@@ -55,7 +55,7 @@ public final class Api implements RequestHandler {
 
     @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
-        Target target = Target.match(request.target().toString());
+        Target target = Target.match(request.target());
         Exchange exchange = new Exchange(target == null ? null : target.route(), respond);
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");
         try {
@@ -85,7 +85,7 @@ public final class Api implements RequestHandler {
         Deadline deadline = new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
         int number = AttemptHeaders.attemptNumber(request);
         if (number > 0 && edge.dismisses(route.flow, request.arrivedAt(), deadline)) {
-            exchange.end(answers.unread(route.write(), random));
+            exchange.end(answers.unread(route.write(), random).with(other -> dismissLike(request, route, other)));
             return;
         }
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
@@ -93,6 +93,26 @@ public final class Api implements RequestHandler {
         Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
         if (!edge.turnAway(opened.head(), done)) {
             edge.submit(attempts.read(opened, requestId), done);
+        }
+    }
+
+    /** Most of a backlog ends here, so it is all that a gateway which has fallen behind does for a request. */
+    private @Nullable String dismissLike(Inbound first, Route route, Inbound other) {
+        try {
+            checkReceived(other);
+            boolean alike = other.arrivedAt() == first.arrivedAt()
+                    && other.methodIs(route.method)
+                    && other.target().equals(first.target())
+                    && AttemptHeaders.attemptNumber(other) > 0;
+            if (!alike) {
+                return null;
+            }
+            String requestId = AttemptHeaders.requestId(other, random);
+            edge.alsoDismissed(route.flow);
+            metrics.count(route, Problem.UNREAD.status);
+            return requestId;
+        } catch (BadRequest _) {
+            return null;
         }
     }
 

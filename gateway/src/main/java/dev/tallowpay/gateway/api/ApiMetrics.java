@@ -36,20 +36,33 @@ final class ApiMetrics {
                 .register(registry);
     }
 
-    void answered(@Nullable Route route, int status, long elapsedNanos) {
-        int index = route == null ? UNROUTED : route.ordinal();
-        String label = route == null ? "none" : route.label;
+    /** For an answer that took no time of its own. */
+    void count(@Nullable Route route, int status) {
+        int index = indexOf(route);
         CounterDataPoint count = responseSeries[index * STATUSES + status];
         if (count == null) {
-            count = responses.labelValues(label, Integer.toString(status));
+            count = responses.labelValues(labelOf(route), Integer.toString(status));
             responseSeries[index * STATUSES + status] = count;
         }
         count.inc();
+    }
+
+    void answered(@Nullable Route route, int status, long elapsedNanos) {
+        count(route, status);
+        int index = indexOf(route);
         DistributionDataPoint duration = durationSeries[index];
         if (duration == null) {
-            duration = durations.labelValues(label);
+            duration = durations.labelValues(labelOf(route));
             durationSeries[index] = duration;
         }
         duration.observe(Unit.nanosToSeconds(elapsedNanos));
+    }
+
+    private static int indexOf(@Nullable Route route) {
+        return route == null ? UNROUTED : route.ordinal();
+    }
+
+    private static String labelOf(@Nullable Route route) {
+        return route == null ? "none" : route.label;
     }
 }

@@ -28,7 +28,14 @@ public enum Header {
     static final Header[] ALL = values();
     static final int IN_REQUESTS = CONTENT_TYPE.ordinal();
 
-    private static final int LOWER_CASE_BIT = 0x20;
+    private static final int SKETCHED = 32;
+    private static final @Nullable Header[] BY_SKETCH = new Header[SKETCHED * SKETCHED];
+
+    static {
+        for (Header header : Arrays.copyOf(ALL, IN_REQUESTS)) {
+            BY_SKETCH[sketch(header.lowerCase)] = header;
+        }
+    }
 
     // AsciiString caches its hash, and is otherwise never changed.
     @SuppressWarnings("ImmutableEnumChecker")
@@ -47,20 +54,22 @@ public enum Header {
     }
 
     static @Nullable Header inRequests(CharSequence name) {
-        for (int i = 0; i < IN_REQUESTS; i++) {
-            AsciiString known = ALL[i].lowerCase;
-            boolean alike = known.length() == name.length() && known.byteAt(0) == (name.charAt(0) | LOWER_CASE_BIT);
-            if (alike && (isExactly(known, name) || known.contentEqualsIgnoreCase(name))) {
-                return ALL[i];
-            }
-        }
-        return null;
+        Header known = name.isEmpty() ? null : BY_SKETCH[sketch(name)];
+        return known != null && (isExactly(known.lowerCase, name) || known.lowerCase.contentEqualsIgnoreCase(name))
+                ? known
+                : null;
+    }
+
+    /** Differs between any two headers of requests, whatever their case. */
+    private static int sketch(CharSequence name) {
+        return (name.length() % SKETCHED) * SKETCHED + name.charAt(0) % SKETCHED;
     }
 
     /** Much quicker than ignoring case, or than {@code equals}, which hashes first. HTTP/2 has only lower case. */
     static boolean isExactly(AsciiString known, CharSequence name) {
         int start = known.arrayOffset();
         return name instanceof AsciiString ascii
+                && ascii.length() == known.length()
                 && Arrays.equals(
                         known.array(),
                         start,

@@ -19,6 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What one HTTP/2 connection sends: a turn's frames in one buffer, and bodies as far as the caller's windows allow. */
 final class Http2Output {
+    /** An answer for many requests, encoded once but for their ids. */
+    static final class Stock {
+        private final Dismissal dismissal;
+        private final byte[] fields;
+        private final byte[] body;
+
+        private Stock(Dismissal dismissal, byte[] fields, byte[] body) {
+            this.dismissal = dismissal;
+            this.fields = fields;
+            this.body = body;
+        }
+    }
+
     private static final HeaderEncoder.Name STATUS = new HeaderEncoder.Name(":status");
     private static final int LEAST_BUFFER_BYTES = 1_024;
 
@@ -66,20 +79,11 @@ final class Http2Output {
     }
 
     void proceed(Http2Stream stream) {
-        HeaderEncoder fields = fields(HttpResponseStatus.CONTINUE.code());
-        Frames.headers(frames(), stream.id, fields, false);
+        Frames.headers(frames(), stream.id, fields(HttpResponseStatus.CONTINUE.code()), false);
     }
 
     void answer(Http2Stream stream, Outbound answer, boolean headOnly) {
-        HeaderEncoder fields = fields(answer.status());
-        answer.with(Header.DATE, connection.all().date());
-        for (Header header : Header.ALL) {
-            CharSequence value = answer.header(header);
-            if (value != null) {
-                fields.add(header.http2, value);
-            }
-        }
-        Frames.headers(frames(), stream.id, fields, headOnly);
+        Frames.headers(frames(), stream.id, fields(answer), headOnly);
         if (headOnly || send(stream, answer.body())) {
             onSent.accept(stream);
         } else {
@@ -87,6 +91,26 @@ final class Http2Output {
             heldBack.add(stream);
             connection.owe(answer.body().length);
         }
+    }
+
+    /** Call once the answer itself has been sent. */
+    Stock stock(Outbound answer, Dismissal dismissal) {
+        return new Stock(dismissal, fields(answer.with(Header.REQUEST_ID, null)).encoded(), answer.body());
+    }
+
+    /** Sends the answer once more, if it fits the request and the windows. Nothing is kept of the stream. */
+    boolean repeat(Stock stock, int stream, Inbound request) {
+        byte[] body = stock.body;
+        boolean room = body.length <= Math.min(connectionWindow, initialStreamWindow);
+        CharSequence requestId = room ? stock.dismissal.extendTo(request) : null;
+        if (requestId != null) {
+            ByteBuf out = frames();
+            HeaderEncoder fields = connection.all().headerEncoder().begin(false).add(stock.fields);
+            Frames.headers(out, stream, fields.add(Header.REQUEST_ID.http2, requestId), false);
+            Frames.data(out, stream, body, 0, body.length);
+            connectionWindow -= body.length;
+        }
+        return requestId != null;
     }
 
     /** Gives up on the rest of the stream's body. */
@@ -130,6 +154,18 @@ final class Http2Output {
             throw connectionError(Http2Error.FLOW_CONTROL_ERROR, "a window has grown too large");
         }
         widened = true;
+    }
+
+    private HeaderEncoder fields(Outbound answer) {
+        HeaderEncoder fields = fields(answer.status());
+        answer.with(Header.DATE, connection.all().date());
+        for (Header header : Header.ALL) {
+            CharSequence value = answer.header(header);
+            if (value != null) {
+                fields.add(header.http2, value);
+            }
+        }
+        return fields;
     }
 
     private HeaderEncoder fields(int status) {

@@ -44,6 +44,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private final Map<Integer, Http2Stream> streams = new HashMap<>();
     private @Nullable ChannelHandlerContext context;
     private @Nullable Http2Output output;
+    private Http2Output.@Nullable Stock dismissed;
     private int lastStreamId;
     private int windowUsedBytes;
     private boolean closeAnnounced;
@@ -107,6 +108,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         } else if (!connection.reading()) {
             try {
                 input.decode(this);
+                dismissed = null;
                 output().sendWhatNowFits();
             } catch (Http2Exception broken) {
                 failed = true;
@@ -149,7 +151,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         } else {
             Http2Head head = new Http2Head(connection.age().arrivedAt());
             headers.decode(block, head);
-            begin(open(id), head, block.length, last);
+            if (dismissed == null || !output().repeat(dismissed, id, head.finish())) {
+                begin(open(id), head, block.length, last);
+            }
         }
     }
 
@@ -227,6 +231,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             connection.requestEnded();
             if (!stream.closed) {
                 output().answer(stream, answer, headOnly);
+                Dismissal dismissal = answer.dismissal();
+                if (dismissal != null) {
+                    dismissed = output().stock(answer, dismissal);
+                }
             }
         });
     }

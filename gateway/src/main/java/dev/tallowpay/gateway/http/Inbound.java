@@ -20,7 +20,7 @@ public final class Inbound {
     private static final int OVERHEAD_BYTES = 640;
 
     private final String method;
-    private final CharSequence target;
+    private final String target;
     private final long arrivedAt;
     private final @Nullable CharSequence[] headers = new CharSequence[Header.IN_REQUESTS];
     private @Nullable Header repeated;
@@ -32,7 +32,7 @@ public final class Inbound {
 
     public Inbound(CharSequence method, CharSequence target, long arrivedAt) {
         this.method = method.toString();
-        this.target = target;
+        this.target = target.toString();
         this.arrivedAt = arrivedAt;
     }
 
@@ -71,7 +71,7 @@ public final class Inbound {
         }
     }
 
-    /** Notes the size of the buffers of which the target and the headers are views. */
+    /** Notes the size of the buffers of which the headers are views. */
     void keepsAlive(int bytes) {
         keptAliveBytes = bytes;
     }
@@ -84,7 +84,7 @@ public final class Inbound {
         return method.equals(name);
     }
 
-    public CharSequence target() {
+    public String target() {
         return target;
     }
 

@@ -7,6 +7,7 @@ public final class Outbound {
     private final int status;
     private final byte[] body;
     private final @Nullable CharSequence[] headers = new CharSequence[Header.ALL.length];
+    private @Nullable Dismissal dismissal;
 
     /** The body is not copied, and may be shared between answers. */
     public Outbound(int status, CharSequence contentType, byte[] body) {
@@ -19,6 +20,16 @@ public final class Outbound {
     public Outbound with(Header header, @Nullable CharSequence value) {
         headers[header.ordinal()] = value;
         return this;
+    }
+
+    public Outbound with(Dismissal others) {
+        dismissal = others;
+        return this;
+    }
+
+    @Nullable
+    Dismissal dismissal() {
+        return dismissal;
     }
 
     public int status() {

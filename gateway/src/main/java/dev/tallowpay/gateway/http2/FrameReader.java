@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -51,24 +52,32 @@ public final class FrameReader {
 
     /** Takes all the whole frames off the buffer. */
     public static void read(ByteBuf in, Listener listener) throws Http2Exception {
-        for (int end = endOfUnit(in, in.readerIndex()); end >= 0; end = endOfUnit(in, end)) {
-            int at = in.readerIndex();
-            int limit = in.writerIndex();
+        int limit = in.writerIndex();
+        for (int at = in.readerIndex(); limit - at >= FRAME_HEADER_LENGTH; ) {
+            long head = head(in, at);
+            int end = endOfUnit(in, at, head, limit);
+            if (end > limit) {
+                return;
+            }
             try {
-                dispatch(in, at, end, listener);
+                dispatch(in, at, head, end, listener);
             } finally {
                 in.setIndex(end, limit);
             }
+            at = end;
         }
     }
 
-    /** Looks ahead for the streams that are reset by a whole frame in the buffer. */
+    /** Looks ahead for the streams that are reset by a frame in the buffer. */
     public static Set<Integer> resetsIn(ByteBuf in) throws Http2Exception {
         Set<Integer> streams = new HashSet<>();
-        for (int at = in.readerIndex(), end = endOfFrame(in, at); end >= 0; at = end, end = endOfFrame(in, at)) {
-            if (type(in, at) == Http2FrameTypes.RST_STREAM) {
+        int limit = in.writerIndex();
+        for (int at = in.readerIndex(); limit - at >= FRAME_HEADER_LENGTH; ) {
+            long head = head(in, at);
+            if (type(head) == Http2FrameTypes.RST_STREAM) {
                 streams.add(stream(in, at));
             }
+            at = endOfFrame(at, head);
         }
         return streams;
     }
@@ -87,19 +96,20 @@ public final class FrameReader {
         return settings;
     }
 
-    /** The end of the frame that starts here, with its continuations; or -1 if that has not all come. */
-    private static int endOfUnit(ByteBuf in, int start) throws Http2Exception {
-        int end = endOfFrame(in, start);
-        if (end < 0 || type(in, start) != Http2FrameTypes.HEADERS) {
+    /** The end of the frame that starts here, with its continuations. It lies past the limit if that has not all come. */
+    private static int endOfUnit(ByteBuf in, int start, long first, int limit) throws Http2Exception {
+        int end = endOfFrame(start, first);
+        if (type(first) != Http2FrameTypes.HEADERS) {
             return end;
         }
-        for (int at = start, pieces = 0; !flagged(in, at, Http2Flags.END_HEADERS); ) {
-            at = end;
-            end = endOfFrame(in, at);
-            if (end < 0) {
-                break;
+        int pieces = 0;
+        for (long head = first; !flagged(head, Http2Flags.END_HEADERS); ) {
+            if (limit - end < FRAME_HEADER_LENGTH) {
+                return limit + 1;
             }
-            check(type(in, at) == Http2FrameTypes.CONTINUATION && stream(in, at) == stream(in, start));
+            head = head(in, end);
+            check(type(head) == Http2FrameTypes.CONTINUATION && stream(in, end) == stream(in, start));
+            end = endOfFrame(end, head);
             if (++pieces > MAX_CONTINUATIONS || end - start > MAX_HEADER_BLOCK_BYTES) {
                 throw connectionError(ENHANCE_YOUR_CALM, "a header block is too large");
             }
@@ -107,29 +117,24 @@ public final class FrameReader {
         return end;
     }
 
-    private static int endOfFrame(ByteBuf in, int at) throws Http2Exception {
-        if (in.writerIndex() - at < FRAME_HEADER_LENGTH) {
-            return -1;
-        }
-        int length = length(in, at);
-        checkSize(length <= DEFAULT_MAX_FRAME_SIZE);
-        int end = at + FRAME_HEADER_LENGTH + length;
-        return end <= in.writerIndex() ? end : -1;
+    private static int endOfFrame(int at, long head) throws Http2Exception {
+        checkSize(length(head) <= DEFAULT_MAX_FRAME_SIZE);
+        return at + FRAME_HEADER_LENGTH + length(head);
     }
 
-    private static void dispatch(ByteBuf in, int at, int end, Listener listener) throws Http2Exception {
-        int length = length(in, at);
+    private static void dispatch(ByteBuf in, int at, long head, int end, Listener listener) throws Http2Exception {
+        int length = length(head);
         int stream = stream(in, at);
         int payload = at + FRAME_HEADER_LENGTH;
-        switch (type(in, at)) {
+        switch (type(head)) {
             case Http2FrameTypes.HEADERS -> {
                 check(stream != 0);
-                listener.onHeaders(stream, headerBlock(in, at, end), flagged(in, at, Http2Flags.END_STREAM));
+                listener.onHeaders(stream, headerBlock(in, at, head, end), flagged(head, Http2Flags.END_STREAM));
             }
             case Http2FrameTypes.DATA -> {
                 check(stream != 0);
-                boolean last = flagged(in, at, Http2Flags.END_STREAM);
-                int padding = padding(in, at, 0);
+                boolean last = flagged(head, Http2Flags.END_STREAM);
+                int padding = padding(in, at, head, 0);
                 in.setIndex(padding == 0 ? payload : payload + 1, end - Math.max(0, padding - 1));
                 listener.onData(stream, in, length, last);
             }
@@ -140,7 +145,7 @@ public final class FrameReader {
             }
             case Http2FrameTypes.SETTINGS -> {
                 check(stream == 0);
-                if (flagged(in, at, Http2Flags.ACK)) {
+                if (flagged(head, Http2Flags.ACK)) {
                     checkSize(length == 0);
                 } else {
                     listener.onSettings(settings(in.setIndex(payload, end)));
@@ -149,7 +154,7 @@ public final class FrameReader {
             case Http2FrameTypes.PING -> {
                 check(stream == 0);
                 checkSize(length == Long.BYTES);
-                listener.onPing(in.getLong(payload), flagged(in, at, Http2Flags.ACK));
+                listener.onPing(in.getLong(payload), flagged(head, Http2Flags.ACK));
             }
             case Http2FrameTypes.GO_AWAY -> {
                 check(stream == 0);
@@ -171,45 +176,46 @@ public final class FrameReader {
         }
     }
 
-    private static byte[] headerBlock(ByteBuf in, int start, int end) throws Http2Exception {
-        int priority = flagged(in, start, Http2Flags.PRIORITY) ? PRIORITY_ENTRY_LENGTH : 0;
-        int padding = padding(in, start, priority);
-        int firstLength = length(in, start) - padding - priority;
-        int continuations = start + FRAME_HEADER_LENGTH + length(in, start);
-        int length = firstLength;
-        for (int at = continuations; at < end; at += FRAME_HEADER_LENGTH + length(in, at)) {
-            length += length(in, at);
-        }
-        byte[] block = new byte[length];
-        in.getBytes(start + FRAME_HEADER_LENGTH + Math.min(padding, 1) + priority, block, 0, firstLength);
-        for (int at = continuations, filled = firstLength; at < end; at += FRAME_HEADER_LENGTH + length(in, at)) {
-            in.getBytes(at + FRAME_HEADER_LENGTH, block, filled, length(in, at));
-            filled += length(in, at);
+    private static byte[] headerBlock(ByteBuf in, int start, long head, int end) throws Http2Exception {
+        int priority = flagged(head, Http2Flags.PRIORITY) ? PRIORITY_ENTRY_LENGTH : 0;
+        int padding = padding(in, start, head, priority);
+        byte[] block = new byte[length(head) - padding - priority];
+        in.getBytes(start + FRAME_HEADER_LENGTH + Math.min(padding, 1) + priority, block, 0, block.length);
+        for (int at = endOfFrame(start, head); at < end; ) {
+            int more = length(head(in, at));
+            block = Arrays.copyOf(block, block.length + more);
+            in.getBytes(at + FRAME_HEADER_LENGTH, block, block.length - more, more);
+            at += FRAME_HEADER_LENGTH + more;
         }
         return block;
     }
 
     /** The frame's padding, with the byte that gives its length. It must leave room for {@code fixedBytes}. */
-    private static int padding(ByteBuf in, int at, int fixedBytes) throws Http2Exception {
+    private static int padding(ByteBuf in, int at, long head, int fixedBytes) throws Http2Exception {
         int padding = 0;
-        if (flagged(in, at, Http2Flags.PADDED)) {
-            checkSize(length(in, at) > 0);
+        if (flagged(head, Http2Flags.PADDED)) {
+            checkSize(length(head) > 0);
             padding = 1 + in.getUnsignedByte(at + FRAME_HEADER_LENGTH);
         }
-        check(padding + fixedBytes <= length(in, at));
+        check(padding + fixedBytes <= length(head));
         return padding;
     }
 
-    private static int length(ByteBuf in, int at) {
-        return in.getInt(at) >>> 8;
+    /** A frame's length, type and flags. One read of a buffer costs more than all that is done with them. */
+    private static long head(ByteBuf in, int at) {
+        return in.getLong(at);
     }
 
-    private static byte type(ByteBuf in, int at) {
-        return in.getByte(at + 3);
+    private static int length(long head) {
+        return (int) (head >>> 40);
     }
 
-    private static boolean flagged(ByteBuf in, int at, int flag) {
-        return (in.getByte(at + 4) & flag) != 0;
+    private static byte type(long head) {
+        return (byte) (head >>> 32);
+    }
+
+    private static boolean flagged(long head, int flag) {
+        return (head >>> 24 & flag) != 0;
     }
 
     private static int stream(ByteBuf in, int at) {

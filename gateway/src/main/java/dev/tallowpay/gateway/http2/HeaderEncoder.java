@@ -19,7 +19,7 @@ public final class HeaderEncoder {
             if (index == 0) {
                 encoder.text(lowerCase);
             }
-            encoded = Arrays.copyOf(encoder.block, encoder.length);
+            encoded = encoder.encoded();
         }
     }
 
@@ -45,11 +45,20 @@ public final class HeaderEncoder {
 
     /** Each char of the value is one byte on the wire. */
     public HeaderEncoder add(Name name, CharSequence value) {
-        makeRoom(name.encoded.length);
-        System.arraycopy(name.encoded, 0, block, length, name.encoded.length);
-        length += name.encoded.length;
-        text(value);
+        add(name.encoded).text(value);
         return this;
+    }
+
+    /** Adds what {@link #encoded} gave for another block. */
+    public HeaderEncoder add(byte[] fields) {
+        makeRoom(fields.length);
+        System.arraycopy(fields, 0, block, length, fields.length);
+        length += fields.length;
+        return this;
+    }
+
+    public byte[] encoded() {
+        return Arrays.copyOf(block, length);
     }
 
     private void text(CharSequence text) {

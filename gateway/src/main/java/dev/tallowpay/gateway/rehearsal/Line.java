@@ -14,7 +14,7 @@ record Line(String method, String path, Map<String, String> headers, String body
             "merchant":"m1","items":[{"sku":"tea","quantity":2},{"sku":"jam","quantity":1}]""";
 
     /** Mostly checkouts, from clients that mark their attempts and from those that do not. */
-    static Line draw(TokenMint tokens, RandomGenerator random) {
+    static Line draw(TokenMint tokens, RandomGenerator random, int deadlineMillis) {
         String key = new UUID(random.nextLong(), random.nextLong()).toString();
         String token = tokens.mint(
                 "shopper:" + random.nextInt(1_000_000), Instant.now().plusSeconds(3_600));
@@ -26,7 +26,7 @@ record Line(String method, String path, Map<String, String> headers, String body
             String hex = HexFormat.of().toHexDigits(random.nextLong());
             headers.put("x-request-id", hex);
             headers.put("traceparent", "00-" + hex + hex + "-" + hex + "-01");
-            headers.put("deadline-ms", random.nextInt(8) == 0 ? "1" : "2000");
+            headers.put("deadline-ms", Integer.toString(deadlineMillis));
             headers.put("patience-ms", "30000");
             headers.put("attempt", random.nextInt(8) == 0 ? "2" : "1");
         }

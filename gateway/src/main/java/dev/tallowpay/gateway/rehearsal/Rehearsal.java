@@ -60,13 +60,15 @@ public final class Rehearsal {
     /** Short connections too, since accepting and closing is most of what some callers cost. */
     private static List<Script> scripts(TokenMint tokens) {
         var random = new SplittableRandom(1);
-        List<Line> lines =
-                Stream.generate(() -> Line.draw(tokens, random)).limit(96).toList();
         List<Script> scripts = new ArrayList<>();
-        for (int i = 0; i < 3; i++) {
+        // The last stand for a backlog.
+        for (int deadlineMillis : List.of(2_000, 2_000, 1)) {
+            List<Line> lines = Stream.generate(() -> Line.draw(tokens, random, deadlineMillis))
+                    .limit(96)
+                    .toList();
             scripts.add(Script.http2(lines));
-            scripts.add(Script.http1(lines.subList(16 * i, 16 * i + 16)));
-            scripts.add(Script.http1(lines.subList(i, i + 1)));
+            scripts.add(Script.http1(lines.subList(0, 16)));
+            scripts.add(Script.http1(lines.subList(16, 17)));
         }
         return scripts;
     }

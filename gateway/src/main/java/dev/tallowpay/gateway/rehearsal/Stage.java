@@ -110,6 +110,12 @@ final class Stage implements AutoCloseable {
             }
 
             @Override
+            public void alsoDismissed(Flow flow) {
+                unanswered.incrementAndGet();
+                edge.alsoDismissed(flow);
+            }
+
+            @Override
             public boolean turnAway(Head head, Consumer<Verdict> done) {
                 return edge.turnAway(head, done.andThen(Stage.this::count));
             }

@@ -1,0 +1,115 @@
+package dev.tallowpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Http2Wire;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The edge here dismisses only the first request that it is asked about, so any other refusal is that one's, extended. */
+class DismissalTest {
+    private final AtomicInteger asked = new AtomicInteger();
+    private final AtomicInteger counted = new AtomicInteger();
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway(new Edge() {
+        @Override
+        public void submit(Attempt attempt, Consumer<Verdict> done) {
+            done.accept(TestGateway.receipt(attempt));
+        }
+
+        @Override
+        public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+            return asked.incrementAndGet() == 1;
+        }
+
+        @Override
+        public void alsoDismissed(Flow flow) {
+            counted.incrementAndGet();
+        }
+    });
+
+    @AutoClose
+    private final Http2Wire wire = new Http2Wire(gateway.socket(), true);
+
+    DismissalTest() throws IOException {}
+
+    @Test
+    void theRestOfTheReadGetsTheSameAnswerUnderItsOwnIdsAndTheNextReadDoesNot() throws Exception {
+        List<Answer> answers = inOneRead(List.of(marked("a"), marked("b"), marked("c")));
+
+        assertThat(answers).extracting(Answer::code).containsOnly("unread");
+        assertThat(answers)
+                .extracting(answer -> answer.headers().remove("x-request-id"))
+                .containsExactly("a", "b", "c");
+        assertThat(answers).containsOnly(answers.getFirst());
+        assertThat(counted).hasValue(2);
+        assertThat(wire.call(marked("later")).status()).isEqualTo(201);
+    }
+
+    @Test
+    void requestsOfAnotherKindAreHandledInFull() throws Exception {
+        List<Answer> answers = inOneRead(List.of(
+                marked("first"),
+                Call.checkout("unmarked"),
+                marked("zero").set("attempt", "0"),
+                marked("badly-named").set("x-request-id", "x".repeat(500)),
+                Call.of("POST", "/nowhere").set("attempt", "1"),
+                Call.of("GET", "/v1/checkouts").set("attempt", "1"),
+                marked("last")));
+
+        assertThat(answers).extracting(Answer::status).containsExactly(503, 201, 201, 400, 404, 405, 503);
+    }
+
+    @Test
+    void theCallersWindowIsNotOverrun() throws Exception {
+        byte[] windowOfTenBytes = {0, 4, 0, 0, 0, 10};
+        wire.write(Http2Wire.frame(Http2FrameTypes.SETTINGS, 0, 0, windowOfTenBytes));
+        sendInOneRead(List.of(marked("a"), marked("b")));
+
+        List<Integer> bodies = new ArrayList<>();
+        while (bodies.size() < 2) {
+            Http2Wire.Frame frame = wire.readFrame();
+            if (frame.type() == Http2FrameTypes.DATA) {
+                bodies.add(frame.payload().remaining());
+            }
+        }
+        assertThat(bodies).containsExactly(10, 10);
+    }
+
+    private static Call marked(String id) {
+        return Call.checkout(id).set("attempt", "1").set("x-request-id", id);
+    }
+
+    private List<Answer> inOneRead(List<Call> calls) throws IOException {
+        sendInOneRead(calls);
+        List<Answer> answers = new ArrayList<>();
+        while (answers.size() < calls.size()) {
+            answers.add(wire.read());
+        }
+        return answers;
+    }
+
+    private void sendInOneRead(List<Call> calls) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (Call call : calls) {
+            bytes.write(wire.encode(call));
+        }
+        wire.write(bytes.toByteArray());
+    }
+}

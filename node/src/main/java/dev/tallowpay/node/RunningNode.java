@@ -2,6 +2,7 @@ package dev.tallowpay.node;
 
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
+import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.RateFile;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
@@ -91,7 +92,12 @@ final class RunningNode {
                         Files.readAllBytes(config.tokenKey()),
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
-                yield node -> GatewayRole.start(node, settings, assembly.edge(node, config.retryShare(), memory));
+                yield node -> {
+                    Edge edge = assembly.edge(node, config.retryShare(), memory);
+                    // Or the first collections would copy all that the start has built, while callers wait.
+                    System.gc();
+                    return GatewayRole.start(node, settings, edge);
+                };
             }
             case PRICING -> {
                 byte[] secret = Files.readAllBytes(config.linkSecret());

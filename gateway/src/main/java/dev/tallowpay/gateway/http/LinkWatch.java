@@ -24,11 +24,17 @@ final class LinkWatch {
 
     private static final long PERIOD_NANOS = PERIOD.toNanos();
 
+    /** A pool turns to its idle connections when the others hang, so one that has been busy is watched for up to 10 s. */
+    private static final int REQUESTS_PER_PING = 8;
+
+    private static final int MOST_CREDIT = 40 * REQUESTS_PER_PING;
+
     private final Loop loop;
     private final Runnable ping;
     private final Supplier<Delivery> delivery;
     private long requestAt;
     private long inputAt;
+    private int credit;
     private boolean watching;
     private boolean pinged;
     private boolean cutOff;
@@ -54,16 +60,18 @@ final class LinkWatch {
             watching = true;
             loop.after(PERIOD, this::look);
         }
+        credit = watching ? Math.min(credit + 1, MOST_CREDIT) : 0;
         requestAt = inputAt;
         pinged = false;
     }
 
     private void look() {
-        if (pinged) {
-            Delivery state = delivery.get();
-            cutOff = state == Delivery.RETRANSMITTING;
-            watching = state == Delivery.IN_FLIGHT;
-        } else if (loop.nanos() - requestAt >= PERIOD_NANOS) {
+        Delivery state = pinged ? delivery.get() : Delivery.ACKNOWLEDGED;
+        cutOff = state == Delivery.RETRANSMITTING;
+        boolean quiet = state == Delivery.ACKNOWLEDGED && loop.nanos() - requestAt >= PERIOD_NANOS;
+        watching = !cutOff && !(quiet && pinged && credit < REQUESTS_PER_PING);
+        if (watching && quiet) {
+            credit = Math.max(0, credit - REQUESTS_PER_PING);
             ping.run();
             pinged = true;
         }

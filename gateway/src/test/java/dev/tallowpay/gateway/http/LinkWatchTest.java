@@ -7,6 +7,7 @@ import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LinkWatchTest {
@@ -50,6 +51,25 @@ class LinkWatchTest {
         assertThat(pings).isEqualTo(1);
         assertThat(time.idle()).isTrue();
         assertThat(request()).isEmpty();
+    }
+
+    @Test
+    void aCutIsSeenOnAConnectionThatWasBusyAndHasBeenIdleForAWhile() {
+        IntStream.range(0, 100).forEach(_ -> request());
+        pass(8);
+        delivery = Delivery.RETRANSMITTING;
+        pass(16);
+
+        assertThat(request()).isPresent();
+    }
+
+    @Test
+    void theBusiestConnectionIsLeftAloneAfterTenSeconds() {
+        IntStream.range(0, 5_000).forEach(_ -> request());
+        pass(44);
+
+        assertThat(pings).isEqualTo(40);
+        assertThat(time.idle()).isTrue();
     }
 
     @Test

@@ -15,12 +15,12 @@ final class CatchUp {
     /** Leaves time for waking up, and for the last answers to get out. */
     private static final long ANSWERING_NANOS = Duration.ofMillis(50).toNanos();
 
-    /** A few late reads after a pause are no backlog, and are answered however slow the machine is. */
-    private static final int LEAST_READS = 8;
+    /** A few late requests after a pause are no backlog, and are answered however slow the machine is. */
+    private static final int LEAST_ASKS = 8;
 
     private long askedAt;
     private long wokeAt;
-    private int lateReads;
+    private int lateAsks;
 
     CatchUp(long now) {
         this.askedAt = now;
@@ -31,11 +31,11 @@ final class CatchUp {
     boolean abandons(long waitingSince, boolean wasCutOff, long previousPoll, long now) {
         if (Math.min(now - askedAt, now - previousPoll) > PAUSE_NANOS) {
             wokeAt = now;
-            lateReads = 0;
+            lateAsks = 0;
         }
         askedAt = now;
         if (wokeAt - waitingSince > PAUSE_NANOS) {
-            return now - wokeAt > ANSWERING_NANOS && ++lateReads > LEAST_READS;
+            return now - wokeAt > ANSWERING_NANOS && ++lateAsks > LEAST_ASKS;
         }
         return wasCutOff && now - waitingSince > ANSWERING_NANOS;
     }

@@ -16,7 +16,7 @@ public interface Edge {
     }
 
     /**
-     * Asked at every read and accept, before a byte is decoded.
+     * Asked at every read and accept, and of old input again before each request is decoded.
      *
      * @param waitingSince the earliest moment from which the input could have waited for this process
      * @param wasCutOff whether it piled up at the caller before that, while the link was cut

@@ -62,7 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (session != null) {
             session.onInput(input.readableBytes());
         }
-        abandoning = all.handler().abandons(age.waitingSince(), age.pinnedByCut());
+        abandoning = abandons();
         context.fireChannelRead(input);
     }
 
@@ -73,7 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         reading = false;
         context.fireChannelReadComplete();
-        if (readAt - age.arrivedAt() > PAUSE_NANOS) {
+        if (overdue()) {
             // This turn may be a long one, with a backlog and the accept queue still to clear.
             flush();
         }
@@ -88,6 +88,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Whether a request that begins in this read is to be ended without an answer. If so, it is counted. */
     boolean abandonsRequest() {
+        if (!abandoning && overdue()) {
+            // One read may hold hundreds.
+            abandoning = abandons();
+        }
         if (abandoning) {
             all.countAbandoned();
         }
@@ -105,7 +109,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Whether the input being read has waited through a pause that the session has not yet dealt with. */
     boolean inputWaited() {
-        return !age.pinned() && readAt - age.arrivedAt() > PAUSE_NANOS;
+        return !age.pinned() && overdue();
+    }
+
+    private boolean overdue() {
+        return readAt - age.arrivedAt() > PAUSE_NANOS;
+    }
+
+    private boolean abandons() {
+        return all.handler().abandons(age.waitingSince(), age.pinnedByCut());
     }
 
     LinkWatch.Delivery delivery() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Connections {
     /** Why the server hung up. */
     enum Drop {
+        BACKLOG,
         IDLE,
         SLOW_READER,
         TOO_MANY_CONNECTIONS,
@@ -76,9 +77,14 @@ final class Connections {
         loop.every(period, this::sweepAll);
     }
 
-    /** Null if there is no room, in which case the channel is closed. */
+    /** Null if there is no room, or if all that the caller has sent would be abandoned. The channel is then closed. */
     @Nullable
     Connection add(Channel channel, long connectedAfter) {
+        if (handler.abandons(connectedAfter, false)) {
+            count(Drop.BACKLOG);
+            channel.close();
+            return null;
+        }
         if (open.size() >= limits.connections()) {
             Connection idlest = open.stream()
                     .limit(EVICTION_CANDIDATES)

@@ -104,14 +104,8 @@ public final class HttpServer {
     }
 
     private void accept(Channel channel) {
-        long connectedAfter = channel.attr(CONNECTED_AFTER).get();
-        if (tls != null && connections.handler().abandons(connectedAfter, false)) {
-            // Whatever waits behind this handshake would get no answer.
-            connections.countAbandoned();
-            channel.close();
-            return;
-        }
-        Connection connection = connections.add(channel, connectedAfter);
+        Connection connection =
+                connections.add(channel, channel.attr(CONNECTED_AFTER).get());
         if (connection == null) {
             return;
         }

@@ -19,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -131,7 +132,7 @@ class ProtocolTest {
 
     @Test
     void anAbandonedRequestIsEndedAtOnceAndCostsASharedConnectionNothing() throws Exception {
-        AtomicBoolean abandoning = new AtomicBoolean(true);
+        AtomicBoolean abandoning = new AtomicBoolean();
         Edge waking = new Edge() {
             @Override
             public boolean abandons(long waitingSince, boolean wasCutOff) {
@@ -146,6 +147,12 @@ class ProtocolTest {
         try (TestGateway woken = new TestGateway(waking);
                 Http1Wire own = new Http1Wire(woken.socket());
                 Http2Wire shared = new Http2Wire(woken.socket(), true)) {
+            own.call(Call.of("GET", "/nowhere"));
+            shared.awaitRead();
+            abandoning.set(true);
+            try (Http1Wire newcomer = new Http1Wire(woken.socket())) {
+                newcomer.awaitClose();
+            }
             own.send(Call.checkout("old"));
             own.awaitClose();
             shared.send(Call.checkout("old"));
@@ -156,6 +163,37 @@ class ProtocolTest {
             shared.send(Call.checkout("fresh"));
             edge.next().apply(woken);
             assertThat(orderOf(shared.read())).isEqualTo("fresh");
+        }
+    }
+
+    @Test
+    void theTimeForABacklogMayRunOutInTheMiddleOfARead() throws Exception {
+        AtomicBoolean answeredOne = new AtomicBoolean();
+        Edge waking = new Edge() {
+            @Override
+            public boolean abandons(long waitingSince, boolean wasCutOff) {
+                return answeredOne.get();
+            }
+
+            @Override
+            public void submit(Attempt attempt, Consumer<Verdict> done) {
+                answeredOne.set(true);
+                done.accept(TestGateway.receipt(attempt));
+            }
+        };
+        try (TestGateway woken = new TestGateway(waking);
+                Http2Wire wire = new Http2Wire(woken.socket(), true)) {
+            wire.awaitRead();
+            Runnable thaw = woken.freeze();
+            for (String key : List.of("first", "second", "third")) {
+                wire.send(Call.checkout(key));
+            }
+            Thread.sleep(300);
+            thaw.run();
+
+            assertThat(orderOf(wire.read())).isEqualTo("first");
+            wire.awaitRead();
+            assertThat(wire.resets).hasSize(2);
         }
     }
 

@@ -42,13 +42,21 @@ final class Traffic {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<String> shoppers;
-    private final List<List<String>> merchants = IntStream.range(0, SHARDS)
-            .mapToObj(shard -> ownersOn(shard, SHARDS, "merchant:m", 5_000))
-            .toList();
+    private final List<List<String>> merchants;
     private final long[] delivered = new long[SHARDS];
 
     Traffic(int shoppers) {
-        this.shoppers = ownersOn(0, SHARDS, "shopper:s", shoppers);
+        this(
+                ownersOn(0, SHARDS, "shopper:s", shoppers),
+                IntStream.range(0, SHARDS)
+                        .mapToObj(shard -> ownersOn(shard, SHARDS, "merchant:m", 5_000))
+                        .toList());
+    }
+
+    /** @param merchants of each shard that is sold to, the busiest first */
+    Traffic(List<String> shoppers, List<List<String>> merchants) {
+        this.shoppers = shoppers;
+        this.merchants = merchants;
     }
 
     String busiestMerchant() {
@@ -61,7 +69,7 @@ final class Traffic {
 
     StoreRequest checkout() {
         String shopper = shopper();
-        String merchant = merchantOn(random.nextInt(SHARDS));
+        String merchant = merchantOn(random.nextInt(merchants.size()));
         String order = orderId(shopper);
         long amount = random.nextInt(100, 10_000);
         return transaction(

@@ -72,8 +72,7 @@ public final class Replica implements Role {
         peers = new Peers(node);
         log = FileLog.open(settings.dataDir().resolve("log"), segmentBytes, settings.disk(), this::post);
         applier = new Applier(state, settings.priority());
-        catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos());
-        applier.workInBackground(true);
+        catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
                 new RaftConfig(peers.self(), peers.preferredLeader(), settings.witnesses()),
                 log,
@@ -160,10 +159,8 @@ public final class Replica implements Role {
         boolean leads = raft.state() == Raft.State.LEADER;
         if (ticked || leads || delivery.behind()) {
             ticked = false;
-            if (catchUp.ends(
-                    leads, raft.groupCommitIndex(), applier.progress().applied().index(), loop.nanos())) {
-                applier.workInBackground(false);
-            }
+            catchUp.update(
+                    leads, raft.groupCommitIndex(), applier.progress().applied().index(), loop.nanos());
             delivery.deliver(raft.commitIndex(), intake.logTimeMillis());
         }
         announce();
@@ -287,13 +284,16 @@ public final class Replica implements Role {
             snapshots.fetchFrom(source);
         }
 
-        /** A leader's apply queue is load, which would follow the leadership, so only a follower's counts. */
+        /**
+         * A serving leader's apply queue is load, which would follow the leadership, so it does not count. What a new one
+         * must first apply does: the longest log wins an election, however far behind its state is.
+         */
         @Override
         public long delayNanos() {
             if (!applier.progress().hasRoom()) {
                 return WITHOUT_ROOM_NANOS;
             }
-            return Math.max(ticker.starvationNanos(), role == Raft.State.LEADER ? 0 : delivery.lagNanos());
+            return Math.max(ticker.starvationNanos(), intake.open() ? 0 : delivery.lagNanos());
         }
     }
 }

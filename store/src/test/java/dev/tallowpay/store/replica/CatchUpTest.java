@@ -2,40 +2,57 @@ package dev.tallowpay.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final CatchUp catchUp = new CatchUp(100, 0);
+    private final List<Boolean> background = new ArrayList<>();
+    private final CatchUp catchUp = new CatchUp(100, 0, background::add);
 
     @Test
-    void aReplicaThatHasHeardNoLeaderHasNotCaughtUp() {
+    void aFollowerHasEveryCpuUntilTheShardTakesWrites() {
         for (int second = 0; second < 10; second++) {
-            assertThat(catchUp.ends(false, 100, 100, second * SECOND)).isFalse();
+            catchUp.update(false, second < 5 ? 100 : 1_000, second < 8 ? 100 : 1_000, second * SECOND);
         }
+        assertThat(background).isEmpty();
+
+        catchUp.update(false, 1_001, 1_000, 10 * SECOND);
+        assertThat(background).containsExactly(true);
     }
 
     @Test
     void endsOnceWithinASecondOfTheCommitsAndOnlyOnce() {
-        assertThat(catchUp.ends(false, 1_000, 100, SECOND)).isFalse();
-        assertThat(catchUp.ends(false, 1_100, 600, 2 * SECOND)).isFalse();
-        assertThat(catchUp.ends(false, 1_200, 1_050, 3 * SECOND)).isFalse();
-        assertThat(catchUp.ends(false, 1_300, 1_200, 4 * SECOND)).isTrue();
-        assertThat(catchUp.ends(true, 1_400, 1_400, 5 * SECOND)).isFalse();
+        catchUp.update(false, 1_000, 100, SECOND);
+        catchUp.update(false, 1_100, 600, 2 * SECOND);
+        catchUp.update(false, 1_200, 1_050, 3 * SECOND);
+        assertThat(background).containsExactly(true);
+
+        catchUp.update(false, 1_300, 1_200, 4 * SECOND);
+        assertThat(background).containsExactly(true, false);
+
+        catchUp.update(false, 9_000, 1_200, 5 * SECOND);
+        assertThat(background).containsExactly(true, false);
     }
 
     @Test
     void aLeaderIsWaitedForHoweverFarBehindItIs() {
-        assertThat(catchUp.ends(true, 1_000, 100, 1)).isTrue();
+        catchUp.update(false, 1_000, 100, 1);
+        catchUp.update(false, 1_001, 100, 2);
+        catchUp.update(true, 1_001, 100, 3);
+        assertThat(background).containsExactly(true, false);
     }
 
     @Test
     void aFollowerThatGainsNoGroundGetsEveryCpuAfterAMinute() {
         for (int second = 0; second < 60; second++) {
-            assertThat(catchUp.ends(false, 1_000 + 100 * second, 100 + 100 * second, second * SECOND))
-                    .isFalse();
+            catchUp.update(false, 1_000 + 100 * second, 100 + 100 * second, second * SECOND);
         }
-        assertThat(catchUp.ends(false, 7_000, 6_100, 60 * SECOND)).isTrue();
+        assertThat(background).containsExactly(true);
+
+        catchUp.update(false, 7_000, 6_100, 60 * SECOND);
+        assertThat(background).containsExactly(true, false);
     }
 }

@@ -96,6 +96,23 @@ class ReplicaTest {
     }
 
     @Test
+    void aNewLeaderWithMuchToApplyHandsOverToAFollowerThatIsReady() {
+        TestReplica old = shard.leader();
+        TestReplica firstInLine = shard.replicas().get((old.self().index() + 1) % 3);
+        CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+        firstInLine.beforeState = _ -> caughtUp.join();
+        try {
+            shard.ask(increment("k"));
+            eventually().until(() -> firstInLine.status("commit").equals(old.status("commit")));
+            old.isolated = true;
+
+            assertThat(shard.count()).isEqualTo(1);
+        } finally {
+            caughtUp.complete(true);
+        }
+    }
+
+    @Test
     void aLeaderThatIsCutOffAnswersNothingAndCallsItsWriteUnknown() {
         TestReplica old = shard.leader();
         old.isolated = true;

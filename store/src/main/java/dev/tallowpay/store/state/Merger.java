@@ -26,6 +26,9 @@ final class Merger implements AutoCloseable {
     /** No tier is sent more than is flushed, so at this multiple each keeps up. */
     private static final double PACE = 1.1;
 
+    /** A file's index and filter are held in memory until it is finished. */
+    private static final long FILE_BYTES = 128L * 1024 * 1024;
+
     private static final int FLUSHES_AVERAGED = 8;
 
     /** Each replica draws its own, so that those of one machine or shard do not all merge at once. */
@@ -71,15 +74,15 @@ final class Merger implements AutoCloseable {
             // A merge that filled the disk would stop the log too, and then be thrown away.
             if (SortedRun.bytesOf(due) < folder.toFile().getUsableSpace()) {
                 underWay.add(due);
-                threads.execute(() -> merge(due));
+                threads.execute(() -> merge(due, SortedRun.levelFor(due, runs)));
             }
         }
     }
 
-    private void merge(List<SortedRun> runs) {
+    private void merge(List<SortedRun> runs, int level) {
         List<String> files = runs.stream().flatMap(run -> run.files().stream()).toList();
-        try (CompactionOptions options = new CompactionOptions()) {
-            db.compactFiles(options, files, runs.getFirst().level(), 0, null);
+        try (CompactionOptions options = new CompactionOptions().setOutputFileSizeLimit(FILE_BYTES)) {
+            db.compactFiles(options, files, level, 0, null);
         } catch (RocksDBException e) {
             if (!threads.isShutdown()) {
                 LOG.log(Level.WARNING, "Cannot merge, and will try after the next flush: {0}", e.getMessage());

@@ -14,6 +14,12 @@ record SortedRun(int level, List<String> files, long bytes) {
     /** Runs below this size count as alike. Merging them costs next to nothing. */
     private static final long SMALL_BYTES = 256 * 1024;
 
+    /** Enough for each run but the newest few to have a level, however large the store. */
+    static final int LEVELS = 64;
+
+    /** Merged into level 0, this much would be one file whose filter takes about 15 MiB to build. */
+    private static final long LARGE_BYTES = 1L << 30;
+
     /** Oldest first. */
     static List<SortedRun> allOf(ColumnFamilyMetaData database) {
         List<SortedRun> runs = new ArrayList<>();
@@ -29,6 +35,18 @@ record SortedRun(int level, List<String> files, long bytes) {
 
     static long bytesOf(List<SortedRun> runs) {
         return runs.stream().mapToLong(SortedRun::bytes).sum();
+    }
+
+    /**
+     * The level for a merge of some of the runs: the deepest that is free, since level 0 cannot split a run into files.
+     * Release 0.2.0 opens only seven levels, so its data stays within them while it is small.
+     */
+    static int levelFor(List<SortedRun> merged, List<SortedRun> all) {
+        int older = all.indexOf(merged.getFirst()) - 1;
+        if (older >= 0) {
+            return Math.max(0, all.get(older).level() - 1);
+        }
+        return bytesOf(merged) < LARGE_BYTES ? merged.getFirst().level() : LEVELS - 1;
     }
 
     private static SortedRun of(int level, List<SstFileMetaData> files) {

@@ -28,6 +28,7 @@ final class Tuning implements AutoCloseable {
         options = new Options()
                 .setCreateIfMissing(true)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setNumLevels(SortedRun.LEVELS)
                 .setDisableAutoCompactions(true)
                 .setRateLimiter(mergePace)
                 // A merge works until it has filled this, and then waits its turn.

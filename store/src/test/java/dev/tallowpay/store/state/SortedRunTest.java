@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +37,23 @@ class SortedRunTest {
                         flush -> flush / 500 % 3 == 0 || random.nextInt(5) == 0 ? FULL >> random.nextInt(15) : FULL))
                 .isLessThan(8);
         assertThat(mostRuns).isLessThan(60);
+    }
+
+    @Test
+    void aMergeTakesTheDeepestFreeLevel() {
+        List<SortedRun> runs = List.of(run(6, 900), run(3, 200), run(0, 30), run(0, 20));
+
+        assertThat(SortedRun.levelFor(runs.subList(3, 4), runs)).isZero();
+        assertThat(SortedRun.levelFor(runs.subList(2, 4), runs)).isEqualTo(2);
+        assertThat(SortedRun.levelFor(runs.subList(1, 3), runs)).isEqualTo(5);
+        assertThat(SortedRun.levelFor(runs.subList(0, 1), runs))
+                .as("small, and as 0.2.0 left it")
+                .isEqualTo(6);
+        assertThat(SortedRun.levelFor(runs, runs)).isEqualTo(SortedRun.LEVELS - 1);
+    }
+
+    private static SortedRun run(int level, long mib) {
+        return new SortedRun(level, List.of(), mib << 20);
     }
 
     /** How often the average byte is rewritten. */

@@ -2,7 +2,8 @@
 
 from audit.checks.finding import Finding
 from audit.checks.history import SETTLING_S, History
-from audit.record import Attempt, Checkup
+from audit.goodput import RECOVERY_LIMIT_S
+from audit.record import Attempt, Fault
 
 # An autoscaler's usual tolerance, over about the time between its looks.
 MOST_EXCESS_DEMAND = 1.1
@@ -12,21 +13,30 @@ SIGNAL_S = 0.1
 
 def health(history: History) -> Finding:
     finding = Finding("no probe fails over another node's fault", "probes")
+    excuses = [(fault, _well_again(history, fault)) for fault in history.faults]
     for checkup in history.checkups:
-        if not _harmed(history, checkup):
+        if not any(
+            fault.start - SIGNAL_S <= checkup.end and checkup.start <= well[checkup.node]
+            for fault, well in excuses
+            if checkup.node in fault.nodes
+        ):
             starved = not checkup.green and history.starved(checkup.start, checkup.end + SIGNAL_S)
             finding.require(checkup.green, f"{checkup}", starved=starved)
     return finding
 
 
-def _harmed(history: History, checkup: Checkup) -> bool:
-    """A node is let off from its own fault until the cluster is healthy again."""
-    well = {played.name: played.recovered + SETTLING_S for played in history.rounds}
-    return any(
-        fault.start - SIGNAL_S <= checkup.end and checkup.start <= well[fault.round]
-        for fault in history.faults
-        if checkup.node in fault.nodes
-    )
+def _well_again(history: History, fault: Fault) -> dict[str, float]:
+    """A node is let off until the cluster is healthy, or while it starts, for up to 15 s."""
+    played = next(played for played in history.rounds if played.name == fault.round)
+    limit = fault.end + RECOVERY_LIMIT_S
+    later = [c for c in history.checkups if fault.end < c.start < limit and c.path == "/readyz"]
+    return {
+        node: max(
+            played.recovered + SETTLING_S,
+            next((c.start for c in later if c.green and c.node == node), limit),
+        )
+        for node in fault.nodes
+    }
 
 
 def demand(history: History) -> Finding:

@@ -22,9 +22,14 @@ LATE_S = 0.05
 _HOSES = 8
 _MOST_SECONDS = 200
 
-Stream = IntEnum("Stream", "CHECKOUT CART QUOTE ACCOUNT HOT_SHOPPER HOT_MERCHANT RETRY", start=0)
+# The last two are new checkouts that are marked as retries: by everybody, and by one shopper.
+Stream = IntEnum(
+    "Stream", "CHECKOUT CART QUOTE ACCOUNT HOT_SHOPPER HOT_MERCHANT RETRY LIAR", start=0
+)
 Count = IntEnum("Count", "SENT LATE GOOD SLOW_GOOD REFUSED SLOW_REFUSED WRONG", start=0)
-PAYMENTS = [Stream.CHECKOUT, Stream.HOT_SHOPPER, Stream.HOT_MERCHANT, Stream.RETRY]
+_MARKED = (Stream.RETRY, Stream.LIAR)
+_ONE_SHOPPER = (Stream.HOT_SHOPPER, Stream.LIAR)
+PAYMENTS = [Stream.CHECKOUT, Stream.HOT_SHOPPER, Stream.HOT_MERCHANT, *_MARKED]
 
 
 def _request(stream: Stream, bearer: str, merchant: int) -> tuple[bytes, bytes]:
@@ -36,7 +41,7 @@ def _request(stream: Stream, bearer: str, merchant: int) -> tuple[bytes, bytes]:
         Stream.ACCOUNT: ("/v1/account", None),
     }.get(stream, ("/v1/checkouts", seller | {"items": [line], "expected_total": 1}))
     target = {":method": "POST" if body else "GET", ":scheme": "http", ":authority": "audit"}
-    marks = {"attempt": "2" if stream == Stream.RETRY else "1", "patience-ms": "1"}
+    marks = {"attempt": "2" if stream in _MARKED else "1", "patience-ms": "1"}
     head = target | {":path": path, "authorization": bearer, "x-request-id": "flood"} | marks
     return encode(head), json.dumps(body).encode() if body else b""
 
@@ -85,7 +90,7 @@ class Flood:
         hot = "Bearer " + token(cluster.token_key, "shopper:hot")
         self._requests = [
             [
-                _request(stream, hot if stream == Stream.HOT_SHOPPER else bearer, i % MERCHANTS)
+                _request(stream, hot if stream in _ONE_SHOPPER else bearer, i % MERCHANTS)
                 for i, bearer in enumerate(bearers)
             ]
             for stream in Stream

@@ -49,8 +49,8 @@ class Review:
             figure = f"{stream.name.lower()} {flow.share(Count.GOOD):.1%}"
             self.probes.append(Probe("priority", figure, "some in each second", "0", fed, figure))
 
-    def fairness(self, hogs: dict[Stream, Span], booked: float, pretenders: Span) -> None:
-        self._least("fairness", "booked beside false retry marks", booked, 0.9, pretenders)
+    def fairness(self, hogs: dict[Stream, Span], booked: float, liar: Span) -> None:
+        self._least("fairness", "booked beside a liar", booked, 0.9, liar)
         for hog, span in hogs.items():
             what = f"beside a {hog.name.lower().replace('_', ' ')}"
             good = span.of(Stream.CHECKOUT).share(Count.GOOD)

@@ -61,11 +61,12 @@ async def _takings(caller: Caller) -> int:
     return sum(int(answer.json()["balance"]) for answer in answers)
 
 
-def _capacity_per_s(flood: Flood) -> float:
-    """The highest rate with at most 1% refused and 100 ms of backlog, until three in a row miss."""
+def _capacity_per_s(flood: Flood) -> tuple[float, int]:
+    """The highest rate with at most 1% refused and 100 ms of backlog; and the best goodput."""
     rate, held, misses = 3000.0, 0.0, 0
+    steps = []
     while misses < 3:
-        span = flood.offer(1, {Stream.CHECKOUT: rate})
+        steps.append(span := flood.offer(1, {Stream.CHECKOUT: rate}))
         if span[Count.REFUSED] <= 0.01 * span[Count.SENT] and span.share(Count.GOOD) > 0.9:
             held, misses = rate, 0
         else:
@@ -73,19 +74,20 @@ def _capacity_per_s(flood: Flood) -> float:
         rate *= 1.2
     if not held:
         raise Void("the confined cluster does not carry 3,000 checkouts a second")
-    return held
+    return held, max(step[Count.GOOD] for step in steps)
 
 
 def _perform(flood: Flood, cluster: Cluster, clock: Clock, review: Review) -> Span:
-    capacity = _capacity_per_s(flood)
-    crush = flood.offer(20, {Stream.CHECKOUT: 3 * capacity})
+    # One hiccup can end the search early, so the overload is sized by the best second.
+    capacity, best = _capacity_per_s(flood)
+    crush = flood.offer(20, {Stream.CHECKOUT: 3 * best})
     gauges = [node.admin(path) for node in cluster.nodes for path in ("/livez", "/readyz")]
     calm = flood.offer(4, {Stream.CHECKOUT: 0.3 * capacity})
     # The store's compactions share that one CPU, so capacity falls as it fills.
-    capacity = min(capacity, _capacity_per_s(flood))
+    capacity = min(capacity, _capacity_per_s(flood)[0])
 
     def beside_checkouts(*streams: Stream) -> Span:
-        crowd = dict.fromkeys(streams, 3 * capacity / len(streams))
+        crowd = dict.fromkeys(streams, 3 * best / len(streams))
         return flood.offer(8, {Stream.CHECKOUT: 0.2 * capacity} | crowd).after(1)
 
     browsers = beside_checkouts(Stream.CART, Stream.QUOTE, Stream.ACCOUNT)
@@ -97,12 +99,13 @@ def _perform(flood: Flood, cluster: Cluster, clock: Clock, review: Review) -> Sp
     holders = TicketHolders(cluster, clock)
     asyncio.run(holders.cheat(once_booked=lambda: flood.offer(0, marks)))
     pretenders = flood.offer(5, marks).after(1)
+    liar = flood.offer(8, honest | {Stream.LIAR: 2000})
     booked = asyncio.run(TicketHolders(cluster, clock).share_booked())
     whole = Span(flood, range(flood.offer(2, {}).seconds.stop), list(Stream))
 
     review.overload(crush, calm, capacity, all(page is not None for page in gauges))
     review.books(whole, asyncio.run(_takings(_caller(cluster, clock))))
     review.priority(browsers)
-    review.fairness(hogs, booked, pretenders)
+    review.fairness(hogs, booked, liar)
     review.tickets(pretenders, holders.admitted)
     return whole

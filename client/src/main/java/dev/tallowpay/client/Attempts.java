@@ -14,6 +14,9 @@ import javax.net.ssl.SSLHandshakeException;
 
 /** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
 final class Attempts<T> {
+    /** A gateway that wakes from a pause this long hangs up on most of the handshakes that waited for it. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Gateways gateways;
     private final Request<T> request;
     private final Intention intention;
@@ -39,8 +42,10 @@ final class Attempts<T> {
 
     private void send() {
         long now = System.nanoTime();
+        var departure = new Departure(
+                HttpRequest.BodyPublishers.ofString(request.body()), () -> intention.isLate(System.nanoTime() - now));
         CompletableFuture<HttpResponse<String>> sent =
-                gateways.http.sendAsync(build(now), HttpResponse.BodyHandlers.ofString());
+                gateways.http.sendAsync(build(departure, now), HttpResponse.BodyHandlers.ofString());
         CompletableFuture<Survey> survey = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
                 .execute(surveyIfSilent(sent, survey));
@@ -53,7 +58,7 @@ final class Attempts<T> {
                                 onAnswer(response, survey);
                             } else {
                                 sent.cancel(true);
-                                onFailure(unwrap(failure), survey);
+                                onFailure(unwrap(failure), departure.calledOff(), System.nanoTime() - now, survey);
                             }
                         }),
                         gateways.threads);
@@ -76,9 +81,9 @@ final class Attempts<T> {
         };
     }
 
-    private HttpRequest build(long now) {
+    private HttpRequest build(Departure body, long now) {
         HttpRequest.Builder http = HttpRequest.newBuilder(gateways.url(intention.gateway(), request.target()))
-                .method(request.method(), HttpRequest.BodyPublishers.ofString(request.body()))
+                .method(request.method(), body)
                 .header("Authorization", "Bearer " + gateways.settings.token().get())
                 .header("Deadline-Ms", Long.toString(intention.deadlineMillis(now)))
                 .header("Patience-Ms", Long.toString(intention.patienceMillis(now)))
@@ -134,16 +139,15 @@ final class Attempts<T> {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    private void onFailure(Throwable failure, CompletableFuture<Survey> early) {
+    private void onFailure(Throwable failure, boolean calledOff, long tookNanos, CompletableFuture<Survey> early) {
         int failed = intention.gateway();
         Problem problem = new Problem(0, "no_answer", gateways.url(failed, "") + ": " + failure, null);
-        if (failure instanceof HttpConnectTimeoutException) {
+        if (calledOff || (failure instanceof SSLHandshakeException && tookNanos > PAUSE_NANOS && !intention.paced())) {
+            next(intention.connectedLate(System.nanoTime()), problem);
+        } else if (failure instanceof HttpConnectTimeoutException) {
             // A survey begun only now could find a network that has just healed, and send everybody in at once.
             early.completeOnTimeout(Survey.NONE, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS)
-                    .thenAccept(survey -> step(() -> moveOn(
-                            failed,
-                            intention.connectTimedOut(survey, System.nanoTime(), gateways.random.get()),
-                            problem)));
+                    .thenAccept(survey -> step(() -> failOver(survey, problem)));
         } else if (failure instanceof ConnectException || failure instanceof SSLHandshakeException) {
             moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
         } else {
@@ -151,6 +155,21 @@ final class Attempts<T> {
                     .thenAccept(survey -> step(() -> moveOn(
                             failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem)));
         }
+    }
+
+    /** Failing over adds nothing while the gateway stays away. Once it is back, that comes on top of its callers. */
+    private void failOver(Survey survey, Problem problem) {
+        int failed = intention.gateway();
+        gateways.isBack(failed, survey.refuge())
+                .thenAccept(back -> step(() -> {
+                    long now = System.nanoTime();
+                    moveOn(
+                            failed,
+                            back
+                                    ? intention.connectedLate(now)
+                                    : intention.connectTimedOut(survey, now, gateways.random.get()),
+                            problem);
+                }));
     }
 
     private void moveOn(int failed, boolean again, Problem problem) {

@@ -90,6 +90,17 @@ final class Gateways {
         return done;
     }
 
+    /** Whether a gateway replies now, within twice the time that a well one takes. False without such a one (-1). */
+    CompletableFuture<Boolean> isBack(int suspect, int well) {
+        if (well < 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        long start = System.nanoTime();
+        CompletableFuture<Boolean> back = replies(suspect).copy();
+        replies(well).thenRun(() -> back.completeOnTimeout(false, System.nanoTime() - start, TimeUnit.NANOSECONDS));
+        return back;
+    }
+
     /** Each call asks for itself, since the gateway keeps one place for each question. */
     CompletableFuture<Welcome> askForRoom(int gateway) {
         URI url = settings.gateways().get(gateway);

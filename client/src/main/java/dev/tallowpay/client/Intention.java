@@ -19,6 +19,9 @@ public final class Intention {
     /** The {@code code} of a problem that is reported with {@link #refusedUnread}. */
     public static final String UNREAD = "unread";
 
+    /** Just short of TCP's first retransmission. A connection that took longer has waited for something to heal. */
+    private static final long LATE_CONNECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(950);
+
     private static final int MAX_CONNECT_TRIES = 8;
 
     private final boolean write;
@@ -33,6 +36,12 @@ public final class Intention {
     private @Nullable String ticket;
     private boolean greetsFirst;
     private double lastSpanShare = 1;
+
+    /** Whether a greeting has paced the next attempt, however slow its connection then is. */
+    private boolean paced;
+
+    /** Whether the gateway is known to be there, so that a greeting without a reply only shows a slow link. */
+    private boolean reached;
 
     /** When to send if the greeting cannot tell whether there is room: the same draw, on the span that needs no asking. */
     private long unaskedAt;
@@ -145,11 +154,12 @@ public final class Intention {
      * @return whether an attempt or another greeting is due
      */
     public boolean greeted(Welcome welcome, long now, RandomGenerator random) {
-        if (welcome == Welcome.NO_ROOM || welcome == Welcome.NONE) {
+        if (welcome == Welcome.NO_ROOM || (welcome == Welcome.NONE && !reached)) {
             gateway = anotherGateway(random);
             return greetLater(Math.min(1, 2 * lastSpanShare), now, random);
         }
         greetsFirst = false;
+        paced = true;
         dueAt = welcome == Welcome.ROOM || unaskedAt - now < 0 ? now : unaskedAt;
         return giveUpAt - dueAt > 0;
     }
@@ -158,6 +168,7 @@ public final class Intention {
         double asking = RetryPlan.askingSpanShare(giveUpAt - now);
         OptionalLong wait = RetryPlan.afterSilence(spanShare * asking, giveUpAt - now, random);
         greetsFirst = true;
+        reached = false;
         lastSpanShare = spanShare;
         ticket = null;
         failedConnects = 0;
@@ -199,6 +210,31 @@ public final class Intention {
         return giveUpAt - now > 0;
     }
 
+    /** Whether a connection that took this long to make must not carry the attempt. Report it with {@link #connectedLate}. */
+    public boolean isLate(long connectNanos) {
+        return !paced && connectNanos > LATE_CONNECTION_NANOS;
+    }
+
+    boolean paced() {
+        return paced;
+    }
+
+    /**
+     * The gateway can be reached, but only after a wait, and nothing was sent. All who waited for it get through together,
+     * so the device asks for room first, at once. Gateways count its return as a retry.
+     *
+     * @return whether a greeting is due
+     */
+    public boolean connectedLate(long now) {
+        number++;
+        greetsFirst = true;
+        reached = true;
+        ticket = null;
+        dueAt = now;
+        unaskedAt = now;
+        return giveUpAt - now > 0;
+    }
+
     /**
      * Every device is locked out, and they must not all be at the door when it opens. Gateways count their return as a
      * retry.
@@ -231,6 +267,7 @@ public final class Intention {
         }
         number++;
         failedConnects = 0;
+        paced = false;
         dueAt = now + wait.getAsLong();
         ticket = booked;
         return true;

@@ -77,6 +77,22 @@ class IntentionTest {
     }
 
     @Test
+    void afterALateConnectionAsksForRoomAtOnceAndOnlyOnce() {
+        assertThat(write.isLate(SECOND / 2)).isFalse();
+        assertThat(write.isLate(SECOND)).isTrue();
+
+        assertThat(write.connectedLate(SECOND)).isTrue();
+        assertThat(write.greetsFirst()).isTrue();
+        assertThat(write.dueAt()).isEqualTo(SECOND);
+
+        write.greeted(Welcome.NONE, 2 * SECOND, random);
+        assertThat(write.greetsFirst()).as("the link is merely slow").isFalse();
+        assertThat(write.dueAt()).isEqualTo(2 * SECOND);
+        assertThat(write.isLate(SECOND)).isFalse();
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
     void afterSilenceSendsOnlyWhenAGatewayHasRoom() {
         write.silent(Survey.NONE, 2 * SECOND, random);
         for (Welcome welcome : List.of(Welcome.NONE, Welcome.NO_ROOM)) {

@@ -8,13 +8,17 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /** An HTTP/1.1 server that gives the answers it is told to, in order, and records what it was asked. */
 final class ScriptedGateway implements AutoCloseable {
@@ -30,8 +34,25 @@ final class ScriptedGateway implements AutoCloseable {
     private final Queue<String> script;
 
     ScriptedGateway(String... answers) throws IOException {
+        this(Duration.ZERO, answers);
+    }
+
+    /** At first its queue of connections is full, so that the kernel drops new ones. */
+    ScriptedGateway(Duration unreachableFor, String... answers) throws IOException {
         script = new ConcurrentLinkedQueue<>(List.of(answers));
-        new Thread(this::serve).start();
+        while (!unreachableFor.isZero() && takesConnection()) {}
+        CompletableFuture.delayedExecutor(
+                        unreachableFor.toMillis(), TimeUnit.MILLISECONDS, task -> new Thread(task).start())
+                .execute(this::serve);
+    }
+
+    private boolean takesConnection() throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.connect(listener.getLocalSocketAddress(), 100);
+            return true;
+        } catch (SocketTimeoutException full) {
+            return false;
+        }
     }
 
     static String answer(int status, String body, String... headers) {
@@ -56,6 +77,9 @@ final class ScriptedGateway implements AutoCloseable {
     private void converse(Socket socket) throws IOException {
         BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
         String line = in.readLine();
+        if (line == null) {
+            return;
+        }
         if (line.startsWith("PRI ")) {
             greetings.add(System.nanoTime());
             socket.getOutputStream().write(0);

@@ -187,6 +187,23 @@ class TallowpayClientTest {
     }
 
     @Test
+    void aConnectionThatHadToWaitCarriesNoRequestUntilThereIsRoom() throws Exception {
+        try (ScriptedGateway writes = new ScriptedGateway(Duration.ofMillis(700), PAID);
+                ScriptedGateway reads = new ScriptedGateway(Duration.ofMillis(700), REFUSED)) {
+            var payment =
+                    client(Duration.ZERO, writes.url()).checkout(BASKET, 2598).sendAsync();
+            client(Duration.ZERO, reads.url()).account().send();
+
+            assertThat(payment.join().orElseThrow()).isEqualTo(RECEIPT);
+            for (ScriptedGateway gateway : List.of(writes, reads)) {
+                assertThat(gateway.requests).hasSize(1);
+                assertThat(gateway.requests.get(0).headers()).containsEntry("Attempt", "2");
+                assertThat(gateway.greetings).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
     void closingGivesTheFateOfAWrite() throws Exception {
         String tooLate = answer(200, "{\"state\":\"applied\",\"request_id\":\"r\"}", "Outcome: applied");
         String inTime = answer(200, "{\"state\":\"not_applied\",\"request_id\":null}", "Outcome: applied");

@@ -24,6 +24,9 @@ final class Shortfall {
     /** How far the usual rate may be off. A surplus beyond that is growth. */
     private static final double RATE_ERROR = 0.025;
 
+    /** TCP works off its backlog for seconds over a slow link. Holding a rise of this much still serves nine in ten. */
+    private static final double CATCHING_UP = 0.3;
+
     private static final long REVIEW_NANOS = Duration.ofMillis(10).toNanos();
 
     /** The usual rate before the silence. */
@@ -89,8 +92,8 @@ final class Shortfall {
         return mayBeDelay && !outdated(now);
     }
 
-    boolean outgrownBy(double newPerSecond) {
-        return newPerSecond > (1 + RATE_ERROR) * perSecond + 2 * Math.sqrt(perSecond);
+    boolean outgrownBy(double newPerSecond, long now) {
+        return newPerSecond > (1 + (mayBeDelay(now) ? CATCHING_UP : RATE_ERROR)) * perSecond + 2 * Math.sqrt(perSecond);
     }
 
     boolean outdated(long now) {

@@ -188,7 +188,7 @@ public final class SurgeHold {
         if (shortfall == null || !shortfall.reviewDue(now)) {
             return;
         }
-        if (shortfall.outgrownBy(row.sustainedPerSecond() * (1 - unmarkedShare))) {
+        if (shortfall.outgrownBy(row.sustainedPerSecond() * (1 - unmarkedShare), now)) {
             shortfall = null;
         } else if (shortfall.madeUp(row.arrivals(now), now)) {
             row.settleAt(shortfall.perSecond);

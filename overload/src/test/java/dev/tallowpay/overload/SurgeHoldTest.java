@@ -94,6 +94,14 @@ class SurgeHoldTest {
         assertThat(passed[21]).isLessThan(1150);
     }
 
+    @Test
+    void aSlowLinkThatWorksOffItsBacklogIsNoGrowth() {
+        run(
+                t -> t < 10 ? 10_000 : t < 14 ? 5000 : t < 19 ? 11_000 : t < 19.1 ? 100_000 : 10_000,
+                () -> arriveUnlessWithin(10, 10.2));
+        assertThat(passed[19]).isLessThan(12_000);
+    }
+
     private void arriveAfterAnyHiccup(double from, double to) {
         time.after(within(from, to) ? to - time.seconds() : 0, () -> arrive(time.nanos()));
     }

@@ -12,6 +12,8 @@ public final class BurstGuard {
     /** A wait this much above the usual one moves 1.5% of a second's traffic, which the bound has room for. */
     private static final long SLACK_NANOS = Duration.ofMillis(15).toNanos();
 
+    private static final long HELD_UP_NANOS = Duration.ofMillis(40).toNanos();
+
     /** The span over which amplification is judged. An older burst has left it. */
     private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -54,14 +56,20 @@ public final class BurstGuard {
     }
 
     /** Whether this retry must give its place to a call that came late. */
-    public synchronized boolean displacesRetry() {
+    public boolean displacesRetry() {
+        return displacesRetry(0);
+    }
+
+    /** The same for a retry that has itself waited. If its refusal would be a slow one, a later retry goes in its stead. */
+    synchronized boolean displacesRetry(long waitedNanos) {
         long now = clock.nanos();
         if (owed == 0 || now - owedSince > WINDOW_NANOS) {
+            due %= 1;
             return false;
         }
         // A full share of retries, thinned by this much for a second, makes room for the longest wait's worth of calls.
         due += Math.min(1, longestExcessNanos(now) / (RetryBudget.MAX_SHARE * WINDOW_NANOS));
-        if (due < 1) {
+        if (due < 1 || waitedNanos - usualWaitNanos > HELD_UP_NANOS) {
             return false;
         }
         due--;

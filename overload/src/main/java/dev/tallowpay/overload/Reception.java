@@ -122,7 +122,7 @@ public final class Reception {
             path.fund();
             return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
-        if (path.admits(visit) && hold.admits(Rank.RETRY)) {
+        if (path.admits(visit, clock.nanos() - attempt.arrivedAt()) && hold.admits(Rank.RETRY)) {
             return Entry.ADMITTED;
         }
         return path.deserted() && whenDeserted.tryTake(clock.nanos()) ? Entry.AS_PROBE : Entry.REFUSED;

@@ -42,8 +42,9 @@ public final class RetryPath {
         group.observeAnswer(copy);
     }
 
-    boolean admits(Visit retry) {
-        return (retry == Visit.BOOKED ? budget().admitBooked() : budget().admitWalkIn()) && !bursts.displacesRetry();
+    boolean admits(Visit retry, long waitedNanos) {
+        return (retry == Visit.BOOKED ? budget().admitBooked() : budget().admitWalkIn())
+                && !bursts.displacesRetry(waitedNanos);
     }
 
     private RetryBudget budget() {

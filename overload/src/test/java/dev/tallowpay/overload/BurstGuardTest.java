@@ -20,6 +20,18 @@ class BurstGuardTest {
     }
 
     @Test
+    void retriesThatWereHeldUpPassAndFreshOnesMakeTheRoom() {
+        steady(5, MILLI);
+        time.runUntil(5.1);
+        IntStream.range(0, 1000).forEach(held -> guard.observe(100 * MILLI));
+
+        assertThat(IntStream.range(0, 100).filter(retry -> guard.displacesRetry(100 * MILLI)))
+                .isEmpty();
+        // 84 ms beyond the slack are half of a second's retries, and of those that were let off.
+        assertThat(displaced()).isBetween(545L, 560L);
+    }
+
+    @Test
     void aBurstIsForgottenAfterASecond() {
         guard.observe(100 * MILLI);
         time.runUntil(1.1);

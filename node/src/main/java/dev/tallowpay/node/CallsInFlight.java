@@ -34,6 +34,11 @@ final class CallsInFlight implements Policy {
     }
 
     @Override
+    public void dismissed(Flow flow) {
+        policy.dismissed(flow);
+    }
+
+    @Override
     public Service inbound(Node node, Service handler) {
         Service guarded = policy.inbound(node, handler);
         return (call, done) -> {

@@ -60,6 +60,11 @@ public final class Swamping {
         this.knownFrom = windowStart + PAUSE_NANOS;
     }
 
+    /** Counts a call that the edge had no time to bring before a limit. */
+    public void dismissed() {
+        refusedInWindow++;
+    }
+
     /** Counts calls that one limit has seen since it last asked, and returns what to multiply its target by. */
     double targetShare(long now, int answered, int refused) {
         answeredInWindow += answered;

@@ -30,6 +30,14 @@ public final class CoordinatedPolicy implements Policy {
         return new GatedRoute(gate, wire);
     }
 
+    @Override
+    public void dismissed(Flow flow) {
+        Swamping swamping = swampings.get(flow.queueTarget());
+        if (swamping != null) {
+            swamping.dismissed();
+        }
+    }
+
     /** Flows with one target are one class. */
     private @Nullable Swamping swampingOf(Duration target, Clock clock) {
         if (swampings.isEmpty()) {

@@ -54,6 +54,11 @@ final class Dependency implements Service {
         return guarded == null ? null : guarded.turnAway(flow, shard);
     }
 
+    @Override
+    public void dismissed(Flow flow) {
+        policy.dismissed(flow);
+    }
+
     private Lane lane(int shard) {
         Lane lane = Lane.of(node.roster(), node.self(), tier, shard);
         if (lane.worksInShifts()) {

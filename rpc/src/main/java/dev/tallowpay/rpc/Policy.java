@@ -17,6 +17,9 @@ public interface Policy {
      */
     Service inbound(Node node, Service handler);
 
+    /** See {@link Service#dismissed}. */
+    default void dismissed(Flow flow) {}
+
     /** Whether routes avoid a peer that is connected but has stopped answering pings. */
     default boolean heedsSilence() {
         return true;

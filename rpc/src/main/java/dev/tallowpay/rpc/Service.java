@@ -17,4 +17,7 @@ public interface Service {
     default @Nullable Reply turnAway(Flow flow, int shard) {
         return null;
     }
+
+    /** Hears of a call of this flow that was refused without asking. It is demand all the same. */
+    default void dismissed(Flow flow) {}
 }

@@ -38,6 +38,9 @@ public final class CoordinatedEdge implements Edge {
     /** A request that has waited this long for us shows that refusals are about to be later than promised. */
     private static final long BEHIND_NANOS = Duration.ofMillis(50).toNanos();
 
+    /** Older requests are left from a pause or a cut, and say nothing of the demand now. */
+    private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
+
     /** Booking costs three times what dismissing does. These hold it to about 12 ms of a backlog, and 1% of a core. */
     private static final int LATE_BOOKINGS_AT_ONCE = 2_000;
 
@@ -56,6 +59,7 @@ public final class CoordinatedEdge implements Edge {
     private final StaleWorkFilter staleWork;
     private final CatchUp catchUp;
     private final Trickle lateBookings;
+    private boolean dismissingBacklog;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
@@ -89,7 +93,8 @@ public final class CoordinatedEdge implements Edge {
         boolean dismissed =
                 deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > BEHIND_NANOS && !lateBookings.tryTake(now));
         if (dismissed) {
-            metrics.dismissed(flow);
+            dismissingBacklog = now - arrivedAt > BACKLOG_NANOS;
+            alsoDismissed(flow);
         }
         return dismissed;
     }
@@ -97,6 +102,9 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void alsoDismissed(Flow flow) {
         metrics.dismissed(flow);
+        if (!dismissingBacklog) {
+            pricing.dismissed(flow);
+        }
     }
 
     @Override

@@ -17,6 +17,11 @@ abstract class ProductWithAFlaw implements Policy {
     }
 
     @Override
+    public void dismissed(Flow flow) {
+        product.dismissed(flow);
+    }
+
+    @Override
     public Service inbound(Node node, Service handler) {
         return product.inbound(node, handler);
     }

@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,20 @@ class RecoveryTest {
             assertThat(crashed.decide(lookUpKey("o3000", "k")).getState()).isEqualTo(Decision.State.APPLIED);
             assertThat(crashed.decide(lookUpKey("o3001", "k")).getState()).isEqualTo(Decision.State.OPEN);
         }
+    }
+
+    @Test
+    void replicasThatApplyTheSameEntriesDoNotFlushAtTheSameOne() throws IOException {
+        Set<Long> firstFlushes = new HashSet<>();
+        for (int i = 0; i < 4; i++) {
+            try (Replica replica = new Replica(root.resolve("replica" + i), 0, 1, MemoryBudget.forHeap(16 << 20))) {
+                while (replica.state().durableIndex() == 0) {
+                    credit(replica, 1);
+                }
+                firstFlushes.add(replica.state().durableIndex());
+            }
+        }
+        assertThat(firstFlushes).hasSizeGreaterThan(1);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  * @param shared whether other machines take part
  */
 record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
+    /** A drill writes made-up orders and destroys disks, so it uses stored data only where it finds this file. */
+    static final String MADE_FOR_DRILLS = "made-for-drills";
+
     static Placing alone(Topology topology, Path out) {
         Part part = new Part(out, 0);
         return new Placing(Cluster.init(Stage.clusterDir(part), topology), part, 1, false);
@@ -29,7 +33,8 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
     static Placing among(DrillOptions.Machine machine, Path out) throws IOException {
         Cluster original = Cluster.open(machine.dir()).onHost(machine.host());
         for (Slot store : original.slots(Tier.STORE)) {
-            if (Folders.hasContents(original.dataDir(store))) {
+            Path data = original.dataDir(store);
+            if (Folders.hasContents(data) && !Files.exists(data.resolve(MADE_FOR_DRILLS))) {
                 throw new InputException(machine.dir() + " holds data; a drill needs a folder fresh from 'init'");
             }
         }

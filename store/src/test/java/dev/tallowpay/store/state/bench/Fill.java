@@ -7,6 +7,7 @@ import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -23,8 +24,10 @@ public final class Fill {
 
     private Fill() {}
 
-    /** Arguments: the folder, the shard, the number of shards, and this shard's checkouts. */
+    /** Arguments: a new folder, the shard, the number of shards, and this shard's checkouts. */
     public static void main(String[] args) throws IOException {
+        // Fails if the folder exists, so that no real data is ever marked as below.
+        Files.createDirectory(Path.of(args[0]));
         int shard = Integer.parseInt(args[1]);
         int shards = Integer.parseInt(args[2]);
         int checkouts = Integer.parseInt(args[3]);
@@ -44,5 +47,7 @@ public final class Fill {
                 }
             }
         }
+        // Without this a drill takes the folder for a real cluster's, and refuses it.
+        Files.createFile(Path.of(args[0], "made-for-drills"));
     }
 }

@@ -24,11 +24,13 @@ final class OnceKeys {
     private final Table table;
     private final ShardKeyFilter filter;
     private final Feed expiries;
+    private final StateMetrics metrics;
 
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Table table, ShardKeyFilter filter, ShardFeeds feeds) {
+    OnceKeys(Table table, ShardKeyFilter filter, ShardFeeds feeds, StateMetrics metrics) {
+        this.metrics = metrics;
         this.filter = filter;
         this.table = table;
         this.expiries = feeds.open(StorageKeys.EXPIRIES);
@@ -100,8 +102,15 @@ final class OnceKeys {
 
     private @Nullable KeyRecord find(Owner owner, String key) {
         byte[] storageKey = StorageKeys.onceKey(owner.key(), key);
-        byte[] stored = owner.mayHaveKey(storageKey) && filter.mayContain(storageKey) ? table.get(storageKey) : null;
-        return stored == null ? null : Records.parse(KeyRecord.parser(), stored);
+        if (!owner.mayHaveKey(storageKey) || !filter.mayContain(storageKey)) {
+            return null;
+        }
+        byte[] stored = table.get(storageKey);
+        if (stored == null) {
+            metrics.searchedInVain();
+            return null;
+        }
+        return Records.parse(KeyRecord.parser(), stored);
     }
 
     private void store(Owner owner, byte[] key, ByteString fingerprint, Decision decision) {

@@ -23,28 +23,6 @@ public final class RocksStateMachine implements StateMachine {
     /** Everything that a restore replaces. */
     private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyScan keyScan)
             implements AutoCloseable {
-        @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
-        static Opened at(Path folder, ShardId id, MemoryBudget budget) throws IOException {
-            Database database = Database.open(folder, budget);
-            Arena memory = Arena.ofShared();
-            try {
-                Table table = new Table(database, budget.bufferBytes(), memory);
-                HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
-                ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
-                Shard shard = new Shard(id, table, heads, keyFilter, Format.check(table, id));
-                return new Opened(
-                        database,
-                        memory,
-                        shard,
-                        new Flusher(database, table, shard),
-                        new KeyScan(database, keyFilter, KeyScan.DELAY));
-            } catch (IOException | StorageException e) {
-                memory.close();
-                database.close();
-                throw new IOException("cannot use " + folder + ": " + e.getMessage(), e);
-            }
-        }
-
         @Override
         public void close() {
             keyScan.close();
@@ -56,18 +34,21 @@ public final class RocksStateMachine implements StateMachine {
 
     private final StateFolder folder;
     private final ShardId id;
-    private final MemoryBudget memory;
+    private final MemoryBudget budget;
+    private final Duration scanDelay;
     private final StateMetrics metrics;
     private Opened opened;
     private long appliedAtNanos = System.nanoTime();
     private boolean closed;
 
-    RocksStateMachine(Path root, ShardId id, MemoryBudget memory, PrometheusRegistry registry) throws IOException {
+    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, Duration scanDelay, PrometheusRegistry registry)
+            throws IOException {
         this.folder = new StateFolder(root);
-        this.memory = memory;
+        this.budget = budget;
+        this.scanDelay = scanDelay;
         this.id = id;
         this.metrics = new StateMetrics(registry);
-        this.opened = Opened.at(folder.settle(), id, memory);
+        this.opened = openAt(folder.settle());
     }
 
     /**
@@ -78,7 +59,8 @@ public final class RocksStateMachine implements StateMachine {
     public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
             throws IOException {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
-        return new RocksStateMachine(folder, new ShardId(shard, new Placement(shards)), memory, registry);
+        return new RocksStateMachine(
+                folder, new ShardId(shard, new Placement(shards)), memory, KeyScan.DELAY, registry);
     }
 
     @Override
@@ -148,7 +130,7 @@ public final class RocksStateMachine implements StateMachine {
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {
             throw new IOException(checkpoint + " is not a checkpoint");
         }
-        Opened.at(checkpoint, id, memory).close();
+        openAt(checkpoint).close();
         folder.replaceWith(checkpoint);
         closed = true;
         old.close();
@@ -161,7 +143,7 @@ public final class RocksStateMachine implements StateMachine {
     private Opened reopen(BooleanSupplier mayWait) {
         while (true) {
             try {
-                return Opened.at(folder.settle(), id, memory);
+                return openAt(folder.settle());
             } catch (IOException e) {
                 if (!mayWait.getAsBoolean()) {
                     throw new StorageException("stopped before the disk let a snapshot be opened", e);
@@ -182,6 +164,28 @@ public final class RocksStateMachine implements StateMachine {
             last.flusher().flushAll();
         } catch (IOException e) {
             LOG.log(Level.WARNING, "Closed without a last flush; the log will make up for it: {0}", e.getMessage());
+        }
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
+    private Opened openAt(Path files) throws IOException {
+        Database database = Database.open(files, budget);
+        Arena memory = Arena.ofShared();
+        try {
+            Table table = new Table(database, budget.bufferBytes(), memory);
+            HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
+            ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
+            Shard shard = new Shard(id, table, heads, keyFilter, Format.check(table, id), metrics);
+            return new Opened(
+                    database,
+                    memory,
+                    shard,
+                    new Flusher(database, table, shard),
+                    new KeyScan(database, keyFilter, scanDelay));
+        } catch (IOException | StorageException e) {
+            memory.close();
+            database.close();
+            throw new IOException("cannot use " + files + ": " + e.getMessage(), e);
         }
     }
 

@@ -23,13 +23,19 @@ final class Shard {
     private final Inbox inbox;
     private final Transactions transactions;
 
-    Shard(ShardId id, Table table, HeadCache heads, ShardKeyFilter keyFilter, ShardRecord stored) {
+    Shard(
+            ShardId id,
+            Table table,
+            HeadCache heads,
+            ShardKeyFilter keyFilter,
+            ShardRecord stored,
+            StateMetrics metrics) {
         this.table = table;
         this.record = stored.toBuilder();
         this.checks = new RequestChecks(id);
         this.feeds = new ShardFeeds(table);
         this.owners = new Owners(table, heads);
-        this.keys = new OnceKeys(table, keyFilter, feeds);
+        this.keys = new OnceKeys(table, keyFilter, feeds, metrics);
         this.published = new PublishedChanges(feeds);
         this.outbox = new Outbox(id, feeds);
         Mutations mutations = new Mutations(owners, published);

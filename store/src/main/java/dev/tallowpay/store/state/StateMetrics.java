@@ -1,31 +1,39 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Backlog;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 
-/** Gauges, set from the state machine's thread so that a scrape never touches the database. */
+/** Set from the state machine's thread so that a scrape never touches the database. */
 final class StateMetrics {
     private final Gauge backlog;
     private final Gauge lag;
     private final Gauge disk;
-
     private final Gauge blocked;
+    private final Counter vainSearches;
 
     StateMetrics(PrometheusRegistry registry) {
         backlog = gauge(registry, "outbox_sends", "Sends to other shards that are not acknowledged yet");
         lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send");
         disk = gauge(registry, "state_disk_bytes", "Size of the database's table files");
-
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
+        vainSearches = Counter.builder()
+                .name("tallowpay_store_vain_key_searches")
+                .help("Searches for a new key that the filters could not rule out")
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    void searchedInVain() {
+        vainSearches.inc();
     }
 
     void update(long diskBytes, List<Backlog> backlogs, boolean hasRoom) {
         backlog.set((double) backlogs.stream().mapToLong(Backlog::getSends).sum());
         lag.set(backlogs.stream().mapToLong(Backlog::getOldestAgeMillis).max().orElse(0) / 1000.0);
         disk.set((double) diskBytes);
-
         blocked.set(hasRoom ? 0 : 1);
     }
 

@@ -12,9 +12,11 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** A state machine under test, spoken to in messages, with a log time that the test moves. */
@@ -85,6 +87,13 @@ final class Replica implements AutoCloseable {
                 .getValue();
     }
 
+    double counter(String name) {
+        return ((CounterSnapshot) metrics.scrape(name::equals).get(0))
+                .getDataPoints()
+                .getFirst()
+                .getValue();
+    }
+
     void reopen() throws IOException {
         state.close();
         state = open();
@@ -97,7 +106,7 @@ final class Replica implements AutoCloseable {
 
     private StateMachine open() throws IOException {
         metrics = new PrometheusRegistry();
-        return new RocksStateMachine(folder, id, memory, metrics);
+        return new RocksStateMachine(folder, id, memory, Duration.ZERO, metrics);
     }
 
     static StoreResponse response(byte[] answer) {

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -43,7 +44,35 @@ class DatabaseTest {
                 return tableFiles() < 25;
             });
 
-            assertThat(keys.stream().map(database::get).toArray(byte[][]::new)).isDeepEqualTo(latest);
+            assertHolds(database, keys, latest);
+        }
+    }
+
+    /** Flushes come much faster than merges may write, so several are under way at each checkpoint and each close. */
+    @Test
+    void mergesThatAreUnderWayOrCutOffLoseNoWriteAndBringNoDeletedKeyBack() throws IOException {
+        Random random = new Random(2);
+        List<byte[]> keys = keys("k", 4_000);
+        byte[][] latest = new byte[keys.size()][];
+        for (int life = 0; life < 8; life++) {
+            Path checkpoint = folder.resolve("checkpoint-" + life);
+            try (Database database = Database.open(folder.resolve("live"), Replica.ROOMY)) {
+                assertHolds(database, keys, latest);
+                for (int flush = 0; flush < 40; flush++) {
+                    for (int i = 1 << random.nextInt(10); i > 0; i--) {
+                        int number = random.nextInt(keys.size());
+                        latest[number] = random.nextInt(3) == 0 ? null : new byte[random.nextInt(4_000)];
+                        writes.put(keys.get(number), latest[number]);
+                    }
+                    writes.put(StorageKeys.SHARD, new byte[1]);
+                    flush(database);
+                }
+                database.checkpoint(checkpoint);
+                assertHolds(database, keys, latest);
+            }
+            try (Database copy = Database.open(checkpoint, Replica.ROOMY)) {
+                assertHolds(copy, keys, latest);
+            }
         }
     }
 
@@ -77,6 +106,11 @@ class DatabaseTest {
         assertThat(fresh.stream().filter(filter::mayContain).count()).isLessThan(40);
         fresh.forEach(filter::add);
         assertThat(fresh).allMatch(filter::mayContain);
+    }
+
+    private static void assertHolds(Database database, List<byte[]> keys, byte[][] values) {
+        assertThat(IntStream.range(0, keys.size()).filter(i -> !Arrays.equals(database.get(keys.get(i)), values[i])))
+                .isEmpty();
     }
 
     private void flush(Database database) throws IOException {

@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +41,6 @@ final class Stage implements AutoCloseable {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private static final long AGING_NANOS = Duration.ofSeconds(1).toNanos();
-
-    private static final RateMemory NO_MEMORY = new RateMemory() {
-        @Override
-        public void recall(BiConsumer<Double, Duration> found) {}
-
-        @Override
-        public void save(double perSecond) {}
-    };
 
     private final RpcNode pricing;
     private final RpcNode gateway;
@@ -94,7 +85,7 @@ final class Stage implements AutoCloseable {
     }
 
     private Edge edge() {
-        var edge = new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE, NO_MEMORY);
+        var edge = new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE, RateMemory.NONE);
         return new Edge() {
             @Override
             public void submit(Attempt attempt, Consumer<Verdict> done) {

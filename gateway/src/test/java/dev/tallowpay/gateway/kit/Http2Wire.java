@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** HTTP/2 by prior knowledge. It opens its own windows wide, and ignores the server's. */
 public final class Http2Wire extends Wire {
@@ -107,12 +108,24 @@ public final class Http2Wire extends Wire {
     /** The next answer to end, on whichever stream. */
     @Override
     public Answer read() throws IOException {
+        Optional<Answer> answer;
+        do {
+            answer = readOrReset();
+        } while (answer.isEmpty());
+        return answer.get();
+    }
+
+    @Override
+    Optional<Answer> readOrReset() throws IOException {
         while (true) {
             Frame frame = readFrame();
+            if (frame.type() == Http2FrameTypes.RST_STREAM) {
+                return Optional.empty();
+            }
             if (frame.type() <= Http2FrameTypes.HEADERS && (frame.flags() & Http2Flags.END_STREAM) != 0) {
                 Map<String, String> head = requireNonNull(headers.remove(frame.stream()));
                 String body = requireNonNull(bodies.remove(frame.stream())).toString(UTF_8);
-                return new Answer(Integer.parseInt(requireNonNull(head.get(":status"))), head, body);
+                return Optional.of(new Answer(Integer.parseInt(requireNonNull(head.get(":status"))), head, body));
             }
         }
     }

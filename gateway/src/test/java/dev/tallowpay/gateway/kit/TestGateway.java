@@ -6,16 +6,22 @@ import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
 import io.netty.handler.ssl.SslContext;
@@ -27,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +50,50 @@ public final class TestGateway implements AutoCloseable {
     }
 
     public TestGateway(Edge edge, HttpLimits limits, @Nullable SslContext tls) {
-        List<Peer> peers = new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT)));
-        for (int replica = 0; replica < Roster.REPLICAS; replica++) {
-            peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
-        }
-        node = RpcNode.start(
-                new RpcSettings(
-                        peers.getFirst(), new Roster(peers), Call.TOKEN_KEY, null, 0.1, Duration.ofNanos(500_000)),
-                new CoordinatedPolicy(),
-                WorkObserver.NONE);
-        role = onLoop(() -> GatewayRole.start(node, new GatewaySettings(ANY_PORT, Call.TOKEN_KEY, tls, limits), edge));
+        this(_ -> edge, ANY_PORT, limits, tls);
+    }
+
+    private TestGateway(
+            Function<Node, Edge> edge, InetSocketAddress pricing, HttpLimits limits, @Nullable SslContext tls) {
+        node = start(Tier.GATEWAY, pricing);
+        var settings = new GatewaySettings(ANY_PORT, Call.TOKEN_KEY, tls, limits);
+        role = onLoop(() -> GatewayRole.start(node, settings, edge.apply(node)));
         while (!onLoop(role::ready)) {
             Thread.onSpinWait();
         }
         address = role.address();
+    }
+
+    /** With the product's own edge. */
+    public static TestGateway inFrontOf(RpcNode pricing) {
+        return new TestGateway(
+                node -> new CoordinatedEdge(node, RetryBudget.MAX_SHARE, RateMemory.NONE),
+                pricing.address(),
+                HttpLimits.DEFAULT,
+                null);
+    }
+
+    public static RpcNode pricing(Service handler) {
+        RpcNode pricing = start(Tier.PRICING, ANY_PORT);
+        pricing.loop().execute(() -> {
+            pricing.serve(handler);
+            pricing.advertise(Standing.SERVING);
+        });
+        return pricing;
+    }
+
+    private static RpcNode start(Tier tier, InetSocketAddress pricing) {
+        List<Peer> peers =
+                new ArrayList<>(List.of(new Peer(Tier.GATEWAY, 0, ANY_PORT), new Peer(Tier.PRICING, 0, pricing)));
+        for (int replica = 0; replica < Roster.REPLICAS; replica++) {
+            peers.add(new Peer(Tier.STORE, replica, ANY_PORT));
+        }
+        var roster = new Roster(peers);
+        return RpcNode.start(
+                new RpcSettings(
+                        roster.tier(tier).getFirst(), roster, Call.TOKEN_KEY, null, 0.1, Duration.ofNanos(500_000)),
+                new CoordinatedPolicy(),
+                WorkObserver.NONE);
     }
 
     /** What the tiers would say to a checkout that went through. */

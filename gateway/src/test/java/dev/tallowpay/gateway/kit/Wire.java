@@ -2,9 +2,11 @@ package dev.tallowpay.gateway.kit;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.Optional;
 
 /** A client that does exactly what it is told, on a blocking socket. */
 public abstract class Wire implements AutoCloseable {
@@ -22,6 +24,19 @@ public abstract class Wire implements AutoCloseable {
     public abstract byte[] encode(Call call) throws IOException;
 
     public abstract Answer read() throws IOException;
+
+    /** The next answer, or nothing if the server has ended a request without one. */
+    public Optional<Answer> readUnlessAbandoned() throws IOException {
+        try {
+            return readOrReset();
+        } catch (EOFException | SocketException closed) {
+            return Optional.empty();
+        }
+    }
+
+    Optional<Answer> readOrReset() throws IOException {
+        return Optional.of(read());
+    }
 
     public synchronized void write(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);

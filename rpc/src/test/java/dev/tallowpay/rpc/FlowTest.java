@@ -36,6 +36,7 @@ class FlowTest {
     @Test
     void paymentsAreShedWhenTheShortfallLasts() {
         assertThat(refusals(Flow.PAYMENT, now -> queue(now, 0.8))).isBetween(17_000, 21_000);
+        assertThat(busyUntil - time.nanos()).as("the queue that is left").isLessThan(300 * MILLI);
     }
 
     /** The wait at a server that works at this multiple of the calls' rate. */

@@ -35,6 +35,21 @@ class LaneTest {
         assertEvenLoad(onOneMachine, Shifts.MAX_TEAM_ON_ONE_MACHINE, callsPerGateway);
     }
 
+    /** While a lane has spares, a team does the work of all its places, in equal parts. */
+    @Property(seed = "36", tries = 60)
+    void noNodeOfALongLaneCarriesMoreThanItsShareOfATeam(
+            @ForAll @IntRange(min = 1, max = 40) int gateways,
+            @ForAll @IntRange(min = 5, max = 160) int pricing,
+            @ForAll @IntRange(min = 1, max = 12) int shards,
+            @ForAll @IntRange(max = 5000) int callsPerGateway,
+            @ForAll boolean oneMachine) {
+        Roster roster = roster(gateways, pricing, shards, oneMachine ? InetAddress.getLoopbackAddress() : machine(0));
+        int team = oneMachine ? Shifts.MAX_TEAM_ON_ONE_MACHINE : Shifts.MAX_TEAM;
+        double placesPerWorker = Math.max(1, (double) Math.ceilDiv(pricing, roster.lanes()) / team);
+
+        assertThat(Arrays.stream(loads(roster, callsPerGateway))).allMatch(load -> load < 1.04 * placesPerWorker);
+    }
+
     @Property(seed = "32", tries = 200)
     void aDetourGetsRoundAnyRunOfNodesThatIsAMinority(
             @ForAll @IntRange(min = 3, max = 480) int pricing, @ForAll @IntRange(max = 479) int firstLost) {
@@ -163,25 +178,27 @@ class LaneTest {
     }
 
     private static void assertEvenLoad(Roster roster, int team, int callsPerGateway) {
-        int gateways = roster.tier(Tier.GATEWAY).size();
-        int pricing = roster.tier(Tier.PRICING).size();
-        int shards = roster.shards();
         // A lane that is longer than a team has spares, until the load calls for all of its nodes.
-        int calls = pricing <= team * roster.lanes() ? callsPerGateway : Integer.MAX_VALUE;
-        double[] load = new double[pricing];
-        int draws = 8 * ROUND_MILLIS;
+        boolean spares = roster.tier(Tier.PRICING).size() > team * roster.lanes();
+        for (double load : loads(roster, spares ? Integer.MAX_VALUE : callsPerGateway)) {
+            assertThat(load).isCloseTo(1, withinPercentage(4));
+        }
+    }
+
+    /** Of each pricing node, over the tier's mean. */
+    private static double[] loads(Roster roster, int callsPerGateway) {
+        double[] calls = new double[roster.tier(Tier.PRICING).size()];
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
-            for (int shard = 0; shard < shards; shard++) {
+            for (int shard = 0; shard < roster.shards(); shard++) {
                 Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
-                lane.carry(calls);
-                for (int draw = 0; draw < draws; draw++) {
-                    load[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
+                lane.carry(callsPerGateway);
+                for (int draw = 0; draw < 8 * ROUND_MILLIS; draw++) {
+                    calls[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
                 }
             }
         }
-        for (double one : load) {
-            assertThat(one).isCloseTo((double) gateways * shards * draws / pricing, withinPercentage(4));
-        }
+        double mean = Arrays.stream(calls).average().orElseThrow();
+        return Arrays.stream(calls).map(one -> one / mean).toArray();
     }
 
     private static Set<Integer> onDuty(Roster roster, int callsPerGateway) {

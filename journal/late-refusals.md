@@ -55,3 +55,11 @@ We expected that to raise goodput during the delay too, and it did not: it stays
 TCP's congestion window on a link of 400 ms, counted as queueing. That was not confirmed.
 
 What remained of slow refusals after this was the gateway's own wait for a CPU: its loop ran for 15 to 30% of the time, and waited for 65 to 90%, whenever other nodes were compiling.
+
+## A siding that was big enough until the machines got faster
+
+Each siding held 8,192 calls, and refused the rest. That was 1.1 s of one pricing node's share of a shard at 60,000 checkouts a second, and never filled in the matrix at
+22,000 to 48,000. On faster machines, at 73,300, a delayed pricing tier overflowed one: 5,657 refusals took 0.2 to 1 s, and the p99 was 614 ms.
+
+Letting the overflow time out would have kept the promise and helped nobody. A count for each flow and shard was also no bound on memory: bodies vary a hundredfold, and
+shards are many. The sidings of a node now share an eighth of its heap, by size. What limits the calls that wait is then the limit of the tier above, which follows the rate.

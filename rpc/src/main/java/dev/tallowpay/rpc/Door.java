@@ -16,6 +16,7 @@ final class Door implements Service {
     private final Node node;
     private final Service handler;
     private final @Nullable Siding[][] sidings;
+    private final SidingRoom room = SidingRoom.inThisHeap();
     private final InnerBudget[] budgets;
     private final Counter shed;
     private final Counter held;
@@ -79,7 +80,7 @@ final class Door implements Service {
         @Nullable Siding[] ofFlow = sidings[call.context().flow().ordinal()];
         Siding siding = ofFlow[call.shard()];
         if (siding == null) {
-            siding = new Siding(node.loop());
+            siding = new Siding(node.loop(), room);
             ofFlow[call.shard()] = siding;
         }
         return siding;
@@ -134,6 +135,7 @@ final class Door implements Service {
             Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
             if (siding.hold(
                     call.context().deadline(),
+                    call.body().length,
                     () -> start(marked, this, node.loop().nanos()))) {
                 held.labelValues(call.context().flow().label()).inc();
             } else {

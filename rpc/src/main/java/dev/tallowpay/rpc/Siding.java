@@ -32,13 +32,12 @@ final class Siding {
     /** With no first attempt for this long there is no traffic to amplify, and a call leaves at every tick. */
     private static final long DESERTED_NANOS = Duration.ofMillis(200).toNanos();
 
-    private static final int CAPACITY = 8_192;
-
     private static final Duration TICK = Duration.ofMillis(20);
 
-    private record Held(Deadline deadline, Runnable start) {}
+    private record Held(Deadline deadline, int bodyBytes, Runnable start) {}
 
     private final Loop loop;
+    private final SidingRoom room;
     private final Queue<Held> waiting = new ArrayDeque<>();
     private final RateMeter firstAttempts;
     private long peakLateNanos;
@@ -51,8 +50,9 @@ final class Siding {
 
     private boolean ticking;
 
-    Siding(Loop loop) {
+    Siding(Loop loop, SidingRoom room) {
         this.loop = loop;
+        this.room = room;
         this.firstAttempts = new RateMeter(loop.nanos());
     }
 
@@ -69,12 +69,12 @@ final class Siding {
         return lateNanos < -EARLY_NANOS || (lateNanos > BACKLOG_NANOS && lateNanos < peakLateNanos - BACKLOG_NANOS);
     }
 
-    /** Keeps a call for later, unless the siding is full. */
-    boolean hold(Deadline deadline, Runnable start) {
-        if (waiting.size() == CAPACITY) {
+    /** Keeps a call for later, unless the node has no room for it. */
+    boolean hold(Deadline deadline, int bodyBytes, Runnable start) {
+        if (!room.take(bodyBytes)) {
             return false;
         }
-        waiting.add(new Held(deadline, start));
+        waiting.add(new Held(deadline, bodyBytes, start));
         if (!ticking) {
             ticking = true;
             credit = 0;
@@ -102,15 +102,21 @@ final class Siding {
     private void release() {
         while (credit >= 1 && occupied()) {
             credit--;
-            waiting.remove().start.run();
+            startNext();
         }
     }
 
     /** These will only be refused, so they need no room, and must not keep it from retries. */
     private void dismissExpired(long now) {
         while (occupied() && waiting.element().deadline.expiredAt(now)) {
-            waiting.remove().start.run();
+            startNext();
         }
+    }
+
+    private void startNext() {
+        Held next = waiting.remove();
+        room.giveBack(next.bodyBytes);
+        next.start.run();
     }
 
     private double chance() {

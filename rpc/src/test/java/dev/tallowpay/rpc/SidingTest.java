@@ -20,7 +20,8 @@ class SidingTest {
     private final VirtualTime time = new VirtualTime();
     private final VirtualLoop loop = new VirtualLoop(time);
     private final List<Integer> started = new ArrayList<>();
-    private final Siding siding = new Siding(loop);
+    private final SidingRoom room = new SidingRoom(8_192 * SidingRoom.BYTES_BESIDE_BODY);
+    private final Siding siding = new Siding(loop, room);
 
     @Test
     void callsThatAreAllEquallyLateAreNoBunch() {
@@ -41,7 +42,7 @@ class SidingTest {
 
     @Test
     void callsLeaveInOrderAndWithinTheShareForRetries() {
-        IntStream.range(0, 500).forEach(call -> siding.hold(LATER, () -> started.add(call)));
+        IntStream.range(0, 500).forEach(call -> siding.hold(LATER, 0, () -> started.add(call)));
 
         IntStream.range(0, 1_001).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
 
@@ -52,7 +53,8 @@ class SidingTest {
     @Test
     void callsTakeThePlaceOfFirstAttemptsThatStayAway() {
         arriveFor(5_000, 1);
-        IntStream.range(0, 5_000).forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+        IntStream.range(0, 5_000)
+                .forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), 0, () -> started.add(call)));
         arriveFor(400, 0);
 
         assertThat(started).hasSizeBetween(300, 400).isSorted();
@@ -61,7 +63,8 @@ class SidingTest {
     @Test
     void whileFirstAttemptsKeepComingOnlyTheShareForRetriesIsUsed() {
         arriveFor(5_000, 5);
-        IntStream.range(0, 5_000).forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+        IntStream.range(0, 5_000)
+                .forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), 0, () -> started.add(call)));
         arriveFor(1_000, 5);
 
         assertThat(started).hasSizeBetween(700, 850);
@@ -74,7 +77,7 @@ class SidingTest {
         for (int tick = 0; tick < 5_000; tick++) {
             if (tick == 1_000) {
                 IntStream.range(0, 5_000)
-                        .forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), () -> started.add(call)));
+                        .forEach(call -> siding.hold(new Deadline(Long.MAX_VALUE), 0, () -> started.add(call)));
                 firstAttempts = 0;
             }
             int arriving = (int) random.doubles(100).filter(draw -> draw < 0.02).count();
@@ -96,7 +99,7 @@ class SidingTest {
     @Test
     void quietTimesEarnNoCredit() {
         IntStream.range(0, 1_000).forEach(_ -> siding.onFirstAttempt(RetryBudget.MAX_SHARE));
-        siding.hold(LATER, () -> started.add(1));
+        siding.hold(LATER, 0, () -> started.add(1));
 
         siding.onFirstAttempt(RetryBudget.MAX_SHARE);
 
@@ -106,7 +109,7 @@ class SidingTest {
     @Test
     void itIsBoundedAndEmptiesWithoutFirstAttempts() {
         long held = IntStream.range(0, 10_000)
-                .filter(call -> siding.hold(LATER, () -> started.add(call)))
+                .filter(call -> siding.hold(LATER, 0, () -> started.add(call)))
                 .count();
         time.runUntil(time::idle);
 
@@ -115,8 +118,22 @@ class SidingTest {
     }
 
     @Test
+    void theSidingsOfANodeShareItsRoomByTheSizeOfTheirCalls() {
+        var other = new Siding(loop, room);
+        int mebibyte = 1 << 20;
+
+        assertThat(IntStream.range(0, 9).filter(_ -> other.hold(LATER, mebibyte, () -> {})))
+                .hasSize(3);
+        assertThat(siding.hold(LATER, mebibyte, () -> {})).isFalse();
+        assertThat(siding.hold(LATER, 100, () -> {})).isTrue();
+
+        IntStream.range(0, 7).forEach(_ -> other.onFirstAttempt(RetryBudget.MAX_SHARE));
+        assertThat(siding.hold(LATER, mebibyte, () -> {})).isTrue();
+    }
+
+    @Test
     void callsThatHaveExpiredLeaveAtOnceAndGiveTheRoomBackToRetries() {
-        IntStream.range(0, 5_000).forEach(call -> siding.hold(LATER, () -> started.add(call)));
+        IntStream.range(0, 5_000).forEach(call -> siding.hold(LATER, 0, () -> started.add(call)));
         loop.freeze();
         time.runUntil(LATER.nanos());
 

@@ -149,6 +149,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+            <!-- Test classes run side by side, with eight cores for each: many start a cluster or keep to real time. -->
+            <forkCount>0.125C</forkCount>
           </configuration>
         </plugin>
         <plugin>

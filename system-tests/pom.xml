@@ -35,8 +35,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Test classes run side by side, with eight cores for each one's cluster. -->
-          <forkCount>0.125C</forkCount>
           <!-- This puts the package drills first. Its classes take minutes each, and none should be left to run alone at the end. -->
           <runOrder>reversealphabetical</runOrder>
         </configuration>

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs drills at a load that two cores can carry. */
 @Timeout(400)
-public abstract class DrillFixture {
+abstract class DrillFixture {
     private static final String LOAD = """
             topology: tiny
             warm_up: 8s
@@ -28,7 +28,7 @@ public abstract class DrillFixture {
             """;
 
     @TempDir
-    protected Path folder;
+    Path folder;
 
     void assertAllFivePromisesHold(String faults) throws IOException {
         Shell.Result drill = Shell.tallowpay("drill", scenario(faults), "--out", out());
@@ -70,15 +70,15 @@ public abstract class DrillFixture {
         }
     }
 
-    protected Path scenario(String faults) throws IOException {
+    Path scenario(String faults) throws IOException {
         return Files.writeString(folder.resolve("scenario.yaml"), LOAD + "faults:\n" + faults);
     }
 
-    protected JsonNode report() throws IOException {
+    JsonNode report() throws IOException {
         return Json.read(out().resolve("report.json"), JsonNode.class);
     }
 
-    protected Path out() {
+    Path out() {
         return folder.resolve("out");
     }
 }

@@ -1,8 +1,8 @@
-package dev.tallowpay.system;
+package dev.tallowpay.system.drills;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.system.drills.DrillFixture;
+import dev.tallowpay.system.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

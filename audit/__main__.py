@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from audit import attach, broken
-from audit.checks.verdict import BAD_USAGE, VOID, judge, judge_trials
+from audit.checks.verdict import BAD_USAGE, VOID, judge, judge_old_keys, judge_trials
 from audit.cluster import Void, shell
 from audit.conductor import Conductor, Plan
 from audit.crowd.show import run_crowds
@@ -20,6 +20,7 @@ from audit.traffic import Load, allow_many_files
 from audit.trials.bench import run_trials
 
 ROOT = Path(__file__).resolve().parent.parent
+OLD_KEYS_ROUNDS = "single-nodes kill-all replaced-disks checkpoints power-loss lost-disks".split()
 
 
 def _options() -> argparse.Namespace:
@@ -37,6 +38,7 @@ def _options() -> argparse.Namespace:
         default="plain",
         help="varied also speak HTTP/2; library all follow docs/client.md (default plain)",
     )
+    add("--old-keys", action="store_true", help="send millions of keys, and each of them again")
     add("--broken", choices=broken.DEFECTS, help="audit a temporary copy with this defect")
     add("--upgrade-from", type=Path, metavar="TREE", help="begin on this release")
     add("--out", type=Path, help="a new folder in which to keep the record and the nodes' logs")
@@ -60,6 +62,8 @@ def _options() -> argparse.Namespace:
         parser.error("--attach needs a folder with a cluster.json, and --out")
     if options.attach and (options.broken or options.upgrade_from):
         parser.error("--attach audits the build that is running")
+    if options.old_keys and (options.trials or options.crowds or options.attach or options.check):
+        parser.error("--old-keys goes with rounds that the audit plays itself")
     if options.upgrade_from and not (options.upgrade_from / "tallowpay").is_file():
         parser.error(f"{options.upgrade_from} holds no release or checkout")
     if options.rounds and len(set(options.rounds)) < len(options.rounds):
@@ -87,13 +91,14 @@ def _load(options: argparse.Namespace) -> Load:
 def _plan(options: argparse.Namespace, scratch: Path, isolated: bool) -> Plan:
     tree = scratch / "tree" if options.broken else ROOT
     out = options.out or scratch / "record"
-    rounds = options.rounds or [name for name in ROUNDS if not ROUNDS[name].only_by_name]
+    usual = [name for name in ROUNDS if not ROUNDS[name].only_by_name]
+    rounds = options.rounds or (OLD_KEYS_ROUNDS if options.old_keys else usual)
     earlier = options.upgrade_from and options.upgrade_from.resolve()
-    return Plan(tree, scratch, out, _load(options), rounds, isolated, earlier)
+    return Plan(tree, scratch, out, _load(options), rounds, isolated, earlier, options.old_keys)
 
 
 def _play(options: argparse.Namespace, plan: Plan) -> None:
-    if not (options.rounds or options.crowds):
+    if not (options.rounds or options.crowds or options.old_keys):
         run_trials(plan.tree, plan.scratch, plan.out)
     if options.crowds:
         run_crowds(plan.tree, plan.scratch, plan.out)
@@ -116,6 +121,8 @@ def _audit(options: argparse.Namespace, scratch: Path) -> int:
             return VOID
     else:
         _play(options, plan)
+    if options.old_keys:
+        return judge_old_keys(plan.out)
     return judge_trials(plan.out) if options.trials or options.crowds else judge(plan.out)
 
 

@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from audit.archive import office
 from audit.cluster import Cluster, Void, shell
 from audit.faults.disks import Disk
 from audit.faults.network import Network
@@ -28,13 +29,14 @@ class Plan:
     rounds: list[str]
     isolated: bool
     earlier_tree: Path | None
+    old_keys: bool
 
 
 class Conductor:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
         self._clock = Clock(time.monotonic())
-        topology = Path(__file__).with_name("topology.yaml")
+        topology = office.TOPOLOGY if plan.old_keys else Path(__file__).with_name("topology.yaml")
         self._cluster = Cluster(plan.earlier_tree or plan.tree, plan.scratch / "cluster", topology)
         self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
         self._skipped: dict[str, str] = {}
@@ -78,7 +80,11 @@ class Conductor:
 
     def _under_load(self, stage: Stage) -> None:
         plan = self._plan
-        traffic = Traffic(self._cluster, plan.load, self._clock, plan.out)
+        traffic: Traffic | office.Office = (
+            office.Office(self._cluster, plan.load.seed, self._clock, plan.out)
+            if plan.old_keys
+            else Traffic(self._cluster, plan.load, self._clock, plan.out)
+        )
         goodput = traffic.start()
         interrupted = ""
         try:

@@ -18,11 +18,11 @@ class Tally:
     def __init__(self) -> None:
         self._counts = memoryview(mmap.mmap(-1, LONGEST_RUN_S * STEPS_PER_S * 16)).cast("i")
 
-    def add(self, what: int, kind: str, at: float) -> None:
+    def add(self, what: int, kind: str, at: float, count: int = 1) -> None:
         row = int(at * STEPS_PER_S) * 4
-        self._counts[row + ALL + what] += 1
+        self._counts[row + ALL + what] += count
         if kind == "checkout":
-            self._counts[row + CHECKOUTS + what] += 1
+            self._counts[row + CHECKOUTS + what] += count
 
     def total(self, column: int, first_step: int, steps: int) -> int:
         return sum(self._counts[first_step * 4 + column : (first_step + steps) * 4 : 4])

@@ -1,9 +1,11 @@
 """Runs every check on a record, and prints the result."""
 
 import gc
+import json
 from pathlib import Path
 from textwrap import indent
 
+from audit.archive import office
 from audit.checks.amplification import amplification, at_the_gateways
 from audit.checks.answers import answers, probes
 from audit.checks.balances import Accounts, balances
@@ -18,6 +20,7 @@ from audit.checks.operation import demand, gentle_restarts, health
 from audit.checks.prices import prices
 from audit.checks.results import results
 from audit.checks.recovery import recovery, refusal_latencies, spared_by_the_ledger
+from audit.record import Json
 
 PASSED, BROKEN, BAD_USAGE, VOID = 0, 1, 2, 3
 CASES_SHOWN = 3
@@ -57,8 +60,12 @@ def _survival(history: History) -> Finding:
     finding = Finding("the cluster outlives the faults", "final reads")
     for call in history.final:
         finding.require(call.succeeded, "not answered in 60 s", call)
-    finding.cases += history.run["exited"]
-    finding.doubts += filter(None, [history.run["interrupted"]])
+    return _with_mishaps(finding, history.run)
+
+
+def _with_mishaps(finding: Finding, remarks: Json) -> Finding:
+    finding.cases += remarks["exited"]
+    finding.doubts += filter(None, [remarks["interrupted"]])
     return finding
 
 
@@ -90,6 +97,15 @@ def judge_trials(folder: Path) -> int:
     findings = [finding for finding in probes(folder) if finding.checked]
     _print_cases(findings)
     return _conclude(findings, "the trials")
+
+
+def judge_old_keys(folder: Path) -> int:
+    remarks = json.loads((folder / "old-keys.json").read_text())
+    faults = len((folder / "faults.jsonl").read_text().splitlines())
+    survival = Finding("the cluster outlives the faults", "faults", checked=faults)
+    findings = [*office.findings_in(folder), _with_mishaps(survival, remarks)]
+    _print_cases(findings)
+    return _conclude(findings, "the old keys")
 
 
 def _print_cases(findings: list[Finding]) -> None:

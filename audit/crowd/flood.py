@@ -12,7 +12,7 @@ from enum import IntEnum
 from itertools import count
 
 from audit.cluster import Listing, Void
-from audit.crowd.hose import Head, Hose, encode
+from audit.load.hose import Head, Hose, encode
 from audit.load.wire import token
 from audit.record import BUSY_STATUSES
 
@@ -145,7 +145,7 @@ class Flood:
             readable, now = select.select(by_socket, [], [], 0)[0], time.monotonic()
             for ready in readable:
                 for (cell, sent), answer in by_socket[ready].answers():
-                    for what in _counted_as(answer, slow=now - sent > SLOW_S):
+                    for what in _counted_as(answer.head, slow=now - sent > SLOW_S):
                         counts[cell + what] += 1
                 by_socket[ready].flush()
 

@@ -21,7 +21,7 @@ class Disk:
         self.root = folder / "root"
         self.root.mkdir()
         self._canary = self.root / "never-synced"
-        shell("truncate", "--size", "4G", self._image)
+        shell("truncate", "--size", "8G", self._image)
         shell("mkfs.ext4", "-q", self._image)
         self._mount()
 

@@ -1,0 +1,1 @@
+"""Millions of keys, sent again and again while the store is harmed."""

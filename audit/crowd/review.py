@@ -10,8 +10,14 @@ LEAST_SPARED = 0.99
 # A walk-in has one chance in twelve. This leaves room for the luck of a few dozen.
 MOST_CHEATS_ADMITTED = 0.3
 LEAST_CHEATS = 30
-# The documented latency is that of ten minutes, of which this is a third of a percent.
-ONSET_S = 2
+LEAST_OF_BEST = 0.6
+# The documented latency is that of ten minutes: an onset, and then seconds like the later ones.
+ONSET_S, DOCUMENTED_S = 2, 600
+
+
+def _extended(span: Span, what: Count) -> float:
+    later = span.after(ONSET_S)
+    return span[what] - later[what] + later[what] * (DOCUMENTED_S - ONSET_S) / len(later.seconds)
 
 
 class Review:
@@ -21,7 +27,7 @@ class Review:
     def overload(self, crush: Span, calm: Span, capacity_per_s: float, green: bool) -> None:
         goodput = crush[Count.GOOD] / len(crush.seconds) / capacity_per_s
         self._least("overload", f"goodput, of {capacity_per_s:,.0f}/s", goodput, 0.9, crush)
-        slow = crush.after(ONSET_S).share(Count.SLOW_GOOD, Count.GOOD)
+        slow = _extended(crush, Count.SLOW_GOOD) / max(1, _extended(crush, Count.GOOD))
         self._most("overload", "good answers over 100 ms", slow, 0.01, crush)
         slow = crush.share(Count.SLOW_REFUSED, Count.REFUSED)
         self._most("overload", "refusals over 100 ms", slow, 0.01, crush)
@@ -29,6 +35,12 @@ class Review:
         self._most("overload", "timeouts", lost, 0.01, crush)
         self._least("overload", "good 1 s after", calm.after(1).share(Count.GOOD), 0.9, calm)
         self.probes.append(Probe("overload", "/livez and /readyz", "200", "another", green))
+
+    def search(self, capacity_per_s: float, best_per_s: float) -> None:
+        """A search that a hiccup ended early would make the goodput's limit too easy."""
+        sound = capacity_per_s >= LEAST_OF_BEST * best_per_s
+        limit, got = f"at least {LEAST_OF_BEST * best_per_s:.0f}/s", f"{capacity_per_s:.0f}/s"
+        self.probes.append(Probe("overload", "the capacity found", limit, got, sound, starved=True))
 
     def books(self, whole: Span, takings: int) -> None:
         """Every checkout is for 1."""

@@ -84,7 +84,9 @@ def _perform(flood: Flood, cluster: Cluster, clock: Clock, review: Review) -> Sp
     gauges = [node.admin(path) for node in cluster.nodes for path in ("/livez", "/readyz")]
     calm = flood.offer(4, {Stream.CHECKOUT: 0.3 * capacity})
     # The store's compactions share that one CPU, so capacity falls as it fills.
-    capacity = min(capacity, _capacity_per_s(flood)[0])
+    later_capacity, later_best = _capacity_per_s(flood)
+    capacity = min(capacity, later_capacity)
+    review.search(capacity, min(best, later_best))
 
     def beside_checkouts(*streams: Stream) -> Span:
         crowd = dict.fromkeys(streams, 3 * best / len(streams))

@@ -9,6 +9,7 @@ from typing import cast
 from audit.load import frames
 from audit.load.wire import Gateway
 
+GREETING_LIMIT_S = 0.5
 _ROOM_SETTING = 0xF7A1
 
 
@@ -41,9 +42,9 @@ class _Listener(asyncio.Protocol):
         self.acknowledged.set()
 
 
-async def greet(gateway: Gateway, limit_s: float, asks: bool = False) -> Reply:
-    give_up = asyncio.get_running_loop().time() + limit_s
-    listener = await gateway.open(_Listener, "h2", limit_s)
+async def greet(gateway: Gateway, asks: bool = False) -> Reply:
+    give_up = asyncio.get_running_loop().time() + GREETING_LIMIT_S
+    listener = (await gateway.dial(_Listener, "h2", GREETING_LIMIT_S)).connection
     if listener is None:
         return Reply.NONE
     listener.transport.write(frames.opening({_ROOM_SETTING: 1} if asks else {}))

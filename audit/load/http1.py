@@ -4,7 +4,7 @@ import asyncio
 from typing import cast
 
 from audit.cluster import Node
-from audit.load.wire import UNRECORDED_HEADERS, Gateway, Request
+from audit.load.wire import UNRECORDED_HEADERS, Dial, Gateway, Miss, Request
 from audit.record import Attempt, Clock
 
 
@@ -67,17 +67,20 @@ class Http1(Gateway):
         super().__init__(node, clock)
         self._idle: list[_Connection] = []
 
-    async def send(self, request: Request, attempt: Attempt) -> bool:
-        connection = await self._connection(request.connect_s)
-        if connection is None:
-            return False
-        await connection.exchange(request, attempt)
-        self._idle.append(connection)
-        return True
+    async def send(self, request: Request, attempt: Attempt) -> Miss | None:
+        dial = await self._connection(request.connect_s)
+        if dial.connection is None:
+            return dial.miss
+        if dial.miss and request.wary:
+            dial.connection.transport.abort()
+            return dial.miss
+        await dial.connection.exchange(request, attempt)
+        self._idle.append(dial.connection)
+        return None
 
-    async def _connection(self, limit_s: float) -> _Connection | None:
+    async def _connection(self, limit_s: float) -> Dial[_Connection]:
         while self._idle:
             connection = self._idle.pop()
             if not connection.transport.is_closing():
-                return connection
-        return await self.open(lambda: _Connection(self._clock), "http/1.1", limit_s)
+                return Dial(connection, None)
+        return await self.dial(lambda: _Connection(self._clock), "http/1.1", limit_s)

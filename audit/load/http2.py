@@ -12,7 +12,15 @@ from h2.errors import ErrorCodes
 
 from audit.cluster import Node
 from audit.load import frames
-from audit.load.wire import CONNECT_LIMIT_S, UNRECORDED_HEADERS, Gateway, Request
+from audit.load.wire import (
+    PATIENT_CONNECT_LIMIT_S,
+    SLOW_CONNECTION_S,
+    UNRECORDED_HEADERS,
+    Dial,
+    Gateway,
+    Miss,
+    Request,
+)
 from audit.record import Attempt, Clock
 
 
@@ -168,17 +176,32 @@ class Http2(Gateway):
     def __init__(self, node: Node, clock: Clock) -> None:
         super().__init__(node, clock)
         self._shared: Connection | None = None
-        self._connecting: asyncio.Task[Connection | None] | None = None
+        self._connecting: asyncio.Task[Dial[Connection]] | None = None
 
-    async def connect(self, limit_s: float = CONNECT_LIMIT_S) -> Connection | None:
-        return await self.open(lambda: Connection(self._clock, self.url.scheme), "h2", limit_s)
+    async def connect(self) -> Dial[Connection]:
+        return await self.dial(
+            lambda: Connection(self._clock, self.url.scheme), "h2", PATIENT_CONNECT_LIMIT_S
+        )
 
-    async def send(self, request: Request, attempt: Attempt) -> bool:
+    async def send(self, request: Request, attempt: Attempt) -> Miss | None:
         if self._shared is None or self._shared.retired:
-            if self._connecting is None or self._connecting.done():
-                self._connecting = asyncio.create_task(self.connect(request.connect_s))
-            self._shared = await self._connecting
+            dial = await self._reconnect(request.connect_s)
+            self._shared = dial.connection or self._shared
+            if dial.connection is None or (dial.miss and request.wary):
+                return dial.miss
         if self._shared is None or self._shared.retired:
-            return False
+            return Miss.REFUSED
         await self._shared.exchange(request, attempt)
-        return True
+        return None
+
+    async def _reconnect(self, limit_s: float) -> Dial[Connection]:
+        """Callers share one dial, but each waits as long as it would for its own."""
+        began = self._clock.now()
+        while (left_s := began + limit_s - self._clock.now()) > 0:
+            if self._connecting is None or self._connecting.done():
+                self._connecting = asyncio.create_task(self.connect())
+            done, _ = await asyncio.wait([self._connecting], timeout=left_s)
+            if done and (dial := done.pop().result()).miss != Miss.TIMED_OUT:
+                slow = dial.connection and self._clock.now() - began > SLOW_CONNECTION_S
+                return Dial(dial.connection, Miss.WAITED) if slow else dial
+        return Dial(None, Miss.TIMED_OUT)

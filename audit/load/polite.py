@@ -1,17 +1,28 @@
 """One call of a device that does as docs/client.md says. Each call is a device of its own."""
 
 import asyncio
+from dataclasses import replace
+from enum import Enum, auto
+from math import inf
 
 from audit.load.devices import DEFAULT_DEADLINE_S, Devices, hint_s
-from audit.load.greeting import Reply, greet
-from audit.load.wire import Gateway
+from audit.load.greeting import GREETING_LIMIT_S, Reply, greet
+from audit.load.wire import PATIENT_CONNECT_LIMIT_S, Gateway, Miss
 from audit.record import Attempt, Call
 
 SHORT_DEADLINE_S = 0.5
-CONNECT_LIMIT_S = 1.5
 OVERDUE_S = 0.5
+SPARE_S = 0.4
 SHORTEST_SPAN_S, LONGEST_SPAN_S = 25.0, 100.0
 MOST_OTHERS_GREETED = 3
+MOST_REFUSALS = 9
+
+
+class _Next(Enum):
+    SEND = auto()
+    # After a question for room, however slow the connection is.
+    SEND_ANYWAY = auto()
+    END = auto()
 
 
 class PoliteCall:
@@ -21,75 +32,121 @@ class PoliteCall:
         hurried = devices.random.random() < 0.1
         self._deadline_s = SHORT_DEADLINE_S if hurried else DEFAULT_DEADLINE_S
         self._give_up = devices.clock.now() + patience_s
-        self._whole_span_s = min(max(patience_s, SHORTEST_SPAN_S), LONGEST_SPAN_S)
-        self._span_s = 0.0
-        # Which gateways returned a greeting while the last attempt was overdue.
+        self._number = 1
+        self._ticket = ""
+        self._refusing: list[Gateway] = []
+        # Whether each of the other gateways replied to the survey of the last attempt.
         self._heard: dict[Gateway, bool] = {}
 
     async def send(self) -> None:
-        ticket = None
-        while True:
-            attempt = await self._reach(ticket)
-            ticket = attempt.headers.get("retry-ticket") if attempt else None
-            if attempt and ticket:
-                goes_on = await self._wait(hint_s(attempt))
-            elif attempt and attempt.status == 503 and attempt.json()["code"] == "unread":
-                goes_on = await self._wait(hint_s(attempt)) and await self._find_room()
+        step = _Next.SEND
+        while step != _Next.END:
+            result = await self._attempt(wary=step == _Next.SEND)
+            if result != Miss.REFUSED:
+                self._refusing.clear()
+            if isinstance(result, Attempt):
+                step = await self._after_attempt(result)
+            elif result == Miss.REFUSED:
+                step = await self._after_refusal()
+            elif result == Miss.WAITED:
+                step = await self._after_slow_connection()
             else:
-                goes_on = not (attempt and attempt.status) and await self._find_room()
-            if not goes_on:
-                return
+                step = await self._after_no_connection()
 
-    async def _reach(self, ticket: str | None) -> Attempt | None:
-        """None if no gateway took a connection."""
-        untried = self._others()
-        while not (attempt := await self._watched(ticket)):
-            untried = [gateway for gateway in untried if self._heard.get(gateway, not self._heard)]
-            if not untried:
-                return None
-            self._gateway, ticket = untried.pop(), None
-        return attempt
-
-    async def _watched(self, ticket: str | None) -> Attempt | None:
+    async def _attempt(self, wary: bool) -> Attempt | Miss:
         headers = {
-            "Attempt": str(len(self._call.attempts) + 1),
-            "Patience-Ms": str(max(1, int((self._give_up - self._devices.clock.now()) * 1000))),
+            "Attempt": str(self._number),
+            "Patience-Ms": str(max(1, int(self._left_s() * 1000))),
             "Deadline-Ms": str(int(self._deadline_s * 1000)),
-        } | ({"Retry-Ticket": ticket} if ticket else {})
-        self._heard = {}
-        watch = asyncio.create_task(self._look_around(self._heard, self._gateway))
-        attempt = await self._devices.attempt(
-            self._call, [self._gateway], headers, self._deadline_s, connect_s=CONNECT_LIMIT_S
-        )
-        watch.cancel()
-        return attempt
+        } | ({"Retry-Ticket": self._ticket} if self._ticket else {})
+        self._ticket, self._heard = "", {}
+        request = self._devices.request(self._call, headers)
+        request = replace(request, connect_s=PATIENT_CONNECT_LIMIT_S, wary=wary)
+        survey = asyncio.create_task(self._survey())
+        result = await self._devices.deliver(self._call, request, self._gateway, self._deadline_s)
+        survey.cancel()
+        return result
 
-    async def _look_around(self, heard: dict[Gateway, bool], own: Gateway) -> None:
-        async def hail(gateway: Gateway) -> None:
-            heard[gateway] = await greet(gateway, OVERDUE_S) != Reply.NONE
+    async def _after_attempt(self, attempt: Attempt) -> _Next:
+        self._ticket = attempt.headers.get("retry-ticket", "")
+        unread = attempt.status == 503 and attempt.json()["code"] == "unread"
+        if self._ticket:
+            self._number += 1
+            return _Next.SEND if await self._wait(hint_s(attempt)) else _Next.END
+        if attempt.status and not (unread and await self._wait(hint_s(attempt))):
+            return _Next.END
+        return await self._after_silence()
 
+    async def _after_refusal(self) -> _Next:
+        self._refusing.append(self._gateway)
+        untried = [gateway for gateway in self._others() if gateway not in self._refusing]
+        if not untried or len(self._refusing) == MOST_REFUSALS:
+            self._refusing.clear()
+            return await self._find_room(1)
+        self._gateway = untried[0]
+        return _Next.SEND
+
+    async def _after_slow_connection(self) -> _Next:
+        if await greet(self._gateway, asks=True) == Reply.FULL:
+            return await self._after_silence()
+        self._number += 1
+        return _Next.SEND_ANYWAY
+
+    async def _after_no_connection(self) -> _Next:
+        if not (refuge := self._refuge()):
+            return await self._find_room(1)
+        own = asyncio.create_task(self._reply_s(self._gateway))
+        other_s = await self._reply_s(refuge)
+        await asyncio.wait([own], timeout=min(other_s, GREETING_LIMIT_S))
+        if own.done() and own.result() < inf:
+            return await self._after_slow_connection()
+        own.cancel()
+        self._gateway = refuge
+        return _Next.SEND
+
+    async def _after_silence(self) -> _Next:
+        if not self._heard:
+            await self._greet_others()
+        silent = 1 + sum(not replied for replied in self._heard.values())
+        return await self._find_room(silent / (1 + len(self._heard)))
+
+    async def _find_room(self, share: float) -> _Next:
+        first_choice = self._refuge()
+        while True:
+            span_s = min(max(self._left_s() - SPARE_S, SHORTEST_SPAN_S), LONGEST_SPAN_S)
+            if not await self._wait(self._devices.random.uniform(0, share * span_s), SPARE_S):
+                return _Next.END
+            self._gateway = first_choice or (self._others() or [self._gateway])[0]
+            if await greet(self._gateway, asks=True) == Reply.ROOM:
+                self._number += 1
+                return _Next.SEND_ANYWAY
+            first_choice, share = None, min(1, 2 * share)
+
+    async def _survey(self) -> None:
         await asyncio.sleep(OVERDUE_S)
-        await hail(own)
-        if not heard[own]:
-            await asyncio.gather(*map(hail, self._others()[:MOST_OTHERS_GREETED]))
+        if await greet(self._gateway) == Reply.NONE:
+            await self._greet_others()
 
-    async def _find_room(self) -> bool:
-        while await self._wait(self._devices.random.uniform(0, self._next_span_s())):
-            self._gateway = next(iter(self._others()), self._gateway)
-            if await greet(self._gateway, CONNECT_LIMIT_S, asks=True) == Reply.ROOM:
-                return True
-        return False
+    async def _greet_others(self) -> None:
+        async def hail(gateway: Gateway) -> None:
+            heard[gateway] = await greet(gateway) != Reply.NONE
 
-    def _next_span_s(self) -> float:
-        silent = sum(not heard for heard in self._heard.values())
-        first_s = self._whole_span_s * (silent / len(self._heard) if silent else 1)
-        self._span_s = min(2 * self._span_s, self._whole_span_s) or first_s
-        return self._span_s
+        heard = self._heard = dict.fromkeys(self._others()[:MOST_OTHERS_GREETED], False)
+        await asyncio.gather(*map(hail, heard))
+
+    async def _reply_s(self, gateway: Gateway) -> float:
+        began = self._devices.clock.now()
+        return inf if await greet(gateway) == Reply.NONE else self._devices.clock.now() - began
+
+    def _refuge(self) -> Gateway | None:
+        return next((gateway for gateway, replied in self._heard.items() if replied), None)
 
     def _others(self) -> list[Gateway]:
         others = [gateway for gateway in self._devices.gateways if gateway is not self._gateway]
         return self._devices.random.sample(others, len(others))
 
-    async def _wait(self, seconds: float) -> bool:
-        in_time = self._devices.clock.now() + seconds <= self._give_up
-        return in_time and await self._devices.wait(seconds)
+    def _left_s(self) -> float:
+        return self._give_up - self._devices.clock.now()
+
+    async def _wait(self, seconds: float, spare_s: float = 0) -> bool:
+        return seconds + spare_s <= self._left_s() and await self._devices.wait(seconds)

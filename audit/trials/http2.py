@@ -17,7 +17,7 @@ _LARGE_ORDER = json.dumps(ORDER).ljust(30_000)
 
 async def connect(caller: Caller, settings: dict[int, int] | None = None) -> Connection:
     assert isinstance(caller.gateway, Http2)
-    connection = await caller.gateway.connect()
+    connection = (await caller.gateway.connect()).connection
     if connection is None:
         raise Void("the trials' gateway takes no connection")
     if settings:

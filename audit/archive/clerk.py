@@ -5,8 +5,7 @@ import json
 import random
 import time
 import zlib
-from collections.abc import Callable, Iterable
-from itertools import islice
+from collections.abc import Callable, Sequence
 from multiprocessing.synchronize import Event
 from typing import TypeVar
 
@@ -20,7 +19,8 @@ from audit.record import BUSY_STATUSES, Clock
 BATCH = 400
 RIVAL_SHARE = 0.1
 PAUSE_S = 0.1
-# A gateway remembers for 90 s a key that it left unanswered, and meanwhile rations its return.
+# A gateway admits what it once left unanswered only in proportion to other requests.
+RETRIES_IN_A_BATCH = BATCH // 8
 INSISTENCE_S = 120
 SETTLEMENT_S = 2
 
@@ -31,7 +31,7 @@ class Clerk:
     def __init__(self, name: str, seed: int, counter: Counter, clock: Clock, tally: Tally) -> None:
         self.fresh = Finding("old keys: a new key is decided afresh", "keys")
         self.replays = Finding("old keys: replays and rivals find the key", "answers")
-        self.balances = Finding("old keys: each checkout is paid once", "accounts")
+        self.balances = Finding("old keys: each checkout is paid once", "balances read")
         self._counter, self._clock, self._tally = counter, clock, tally
         self._writes = Writes(name)
         self._random = random.Random(f"{seed} {name} clerk")
@@ -46,10 +46,12 @@ class Clerk:
             self._issued += BATCH // 2
             new = range(self._issued - BATCH // 2, self._issued)
             self._send([*new, *self._earlier(BATCH // 2)])
-        # The gateways admit retries only in proportion to other traffic.
-        self._insist(range(self._issued), self._send_among_others, self.replays)
-        time.sleep(SETTLEMENT_S)
-        self._insist(self._expected_balances().items(), self._read_balances, self.balances)
+        self._insist(range(self._issued), self._send, self.replays)
+        accounts = list(self._expected_balances().items())
+        settled = self._clock.now() + SETTLEMENT_S
+        while self._clock.now() < settled:
+            self._send(self._earlier(BATCH))
+        self._insist(accounts, self._read_balances, self.balances)
         return [self.fresh, self.replays, self.balances]
 
     def _earlier(self, count: int) -> list[int]:
@@ -59,19 +61,16 @@ class Clerk:
         return [max(0, issued - 1 - int(age)) for age in ages]
 
     def _insist(
-        self, items: Iterable[_Item], send: Callable[[list[_Item]], list[_Item]], finding: Finding
+        self, items: Sequence[_Item], send: Callable[[list[_Item]], list[_Item]], finding: Finding
     ) -> None:
         """`send` returns the items that got no definite answer."""
-
-        def once_through(items: Iterable[_Item]) -> list[_Item]:
-            queue = iter(items)
-            batches = iter(lambda: list(islice(queue, BATCH)), [])
-            return [item for batch in batches for item in send(batch)]
-
-        left = once_through(items)
+        batches = (list(items[at : at + BATCH]) for at in range(0, len(items), BATCH))
+        left = collections.deque(item for batch in batches for item in send(batch))
         give_up = self._clock.now() + INSISTENCE_S
         while left and self._clock.now() < give_up:
-            left = once_through(left)
+            again = [left.popleft() for _ in range(min(len(left), RETRIES_IN_A_BATCH))]
+            company = self._random.choices(items, k=BATCH - len(again))
+            left.extend(set(send(again + company)).intersection(again))
         finding.cases += [f"{item} was not answered in {INSISTENCE_S} s" for item in left]
 
     def _exchange(self, asks: list[Ask]) -> list[Answer | None]:
@@ -88,19 +87,15 @@ class Clerk:
         answers = self._exchange([self._writes.opening(number) for number in numbers])
         return [number for number, answer in zip(numbers, answers) if not _definite(answer)]
 
-    def _send_among_others(self, numbers: list[int]) -> list[int]:
-        unanswered = self._send(numbers + self._earlier(BATCH - len(numbers)))
-        return list(unanswered.intersection(numbers))
-
-    def _send(self, numbers: list[int]) -> set[int]:
+    def _send(self, numbers: list[int]) -> list[int]:
         numbers = list(dict.fromkeys(numbers))
         asks = [self._ask(number) for number in numbers]
-        unanswered = set()
+        unanswered = []
         for number, ask, answer in zip(numbers, asks, self._exchange(asks)):
             if answer and _definite(answer):
                 self._judge(number, ask, answer)
                 continue
-            unanswered.add(number)
+            unanswered.append(number)
             if not answer or answer.head.get("outcome") != "refused":
                 self._in_doubt.add(number)
         return unanswered

@@ -32,3 +32,22 @@ command in a log: 7,800 a second at most, whatever the rate of checkouts, until 
 
 On an otherwise idle `small` cluster, 20 checkouts across shards were credited a median of 53 ms and at most 194 ms after
 their answer. With two of the three ledgers frozen, the figures were 135 ms and 166 ms.
+
+## A thousand credits a trip was a limit on the whole system
+
+On faster machines `small` ran the fault matrix at 73,000 checkouts a second, and after four minutes settled at 62,000 with short queues and high limits. It looked like a
+machine that had slowed down, and we nearly said so. But 99% of its slow refusals were `unfair`, for ordinary merchants: the outbox held its million credits.
+
+A stream had one parcel of 1,000 under way, for a pull, a delivery and an acknowledgement. Two shards at that rate send 18,000 a second each way, so the three calls had 55 ms between them. Every
+fault's queues put settlement behind, and it had no speed left to catch up. No check saw it: the final read waits for credits, and a 10 s trial of capacity ends long before
+the outbox is full. Such a trial also left part of its settlement undone, and so uncounted.
+
+| Option | Credits a second from one shard, when calls take 100 ms (by arithmetic) | |
+|---|--:|---|
+| One parcel of 1,000 | 3,300 a stream | What we had |
+| Pull several, deliver each after the last one's receipt | 10,000 a stream | Still falls as queues grow |
+| Pull the next while the last is being acknowledged | 5,000 a stream | The same, and a new field |
+| **A parcel holds all that has gathered, up to 24,000 over all streams** | 80,000 | Grows with the queues, as a batch does |
+
+A large parcel holds up the destination's checkouts while it is applied, so a busy stream is pulled back to back and its parcels stay small until the queues are long. Backups had to stop
+taking leases: when a round takes over 300 ms they find the stream free, and each time stopped the first relay until its next tick.

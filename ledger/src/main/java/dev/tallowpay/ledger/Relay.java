@@ -28,6 +28,9 @@ final class Relay {
     /** How long receipts wait for slower destinations, so that they can share one log command. */
     private static final Duration RECEIPT_WAIT = Duration.ofMillis(25);
 
+    /** A stream that filled a parcel this far is pulled again at once, as a large parcel holds up checkouts while it is applied. */
+    private static final int BUSY_SENDS = 250;
+
     private final Loop loop;
     private final Background store;
     private final Courier courier;
@@ -106,7 +109,8 @@ final class Relay {
         // A large answer may have left whole streams out.
         moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
-            deliver(parcel, waiting.getOrDefault(parcel.getDestination(), 0L) > parcel.getSendsCount());
+            int sends = parcel.getSendsCount();
+            deliver(parcel, sends >= BUSY_SENDS || waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
         }
         pullEnded();
     }

@@ -18,6 +18,9 @@ final class Network {
     /** The share that is held up for as long as two seconds. */
     double stragglers;
 
+    /** Added to every message. */
+    Duration delay = Duration.ZERO;
+
     /** Added to the next message only. */
     Duration nextDelay = Duration.ZERO;
 
@@ -49,7 +52,7 @@ final class Network {
     private void carry(Host to, Runnable arrival) {
         if (random.nextDouble() >= loss) {
             long longest = random.nextDouble() < stragglers ? 2_000_000_000 : 2_000_000;
-            to.after(nextDelay.plusNanos(random.nextLong(100_000, longest)), arrival);
+            to.after(delay.plus(nextDelay).plusNanos(random.nextLong(100_000, longest)), arrival);
             nextDelay = Duration.ZERO;
         }
     }

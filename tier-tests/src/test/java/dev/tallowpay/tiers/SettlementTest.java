@@ -16,6 +16,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettlementTest {
     private static final Duration PROMISE = Duration.ofMillis(980);
@@ -92,6 +94,25 @@ class SettlementTest {
             world.time.pass(Duration.ofSeconds(2));
             assertThat(world.balance(stalled)).isEqualTo(World.OPENING_CREDIT + 30_000);
             assertThat(lagMillis(world)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void creditsKeepUpWithABusyShardWhoseCallsTakeATenthOfASecond(int shards) throws IOException {
+        try (World world = new World(1, 1, 3, shards)) {
+            world.network.delay = Duration.ofMillis(50);
+            String operator = world.subjectOn(0, "operator:o");
+            String shopper = world.subjectOn(1, "shopper:s");
+            for (int step = 0; step < 300; step++) {
+                for (int i = 0; i < 200; i++) {
+                    world.send(0, Calls.topUp(operator, step + "/" + i, shopper, 1), World.BUDGET, World::answer);
+                }
+                world.time.pass(Duration.ofMillis(10));
+            }
+            world.time.pass(PROMISE);
+
+            assertThat(world.balance(shopper)).as("at 20,000 a second").isEqualTo(World.OPENING_CREDIT + 60_000);
         }
     }
 

@@ -20,7 +20,7 @@ public final class StoreLimits {
     /** A scan, page or tail stops at this many items, whatever its own limit. */
     public static final int PAGE_ITEMS = 1000;
 
-    /** A scan, page, tail or parcel stops once it holds this much. */
+    /** A scan, page or tail stops once it holds this much. */
     public static final int PAGE_BYTES = 128 * 1024;
 
     /** With this many unacknowledged sends to one shard, transactions that send there are backlogged. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Pull;
@@ -14,8 +15,14 @@ import java.util.stream.IntStream;
 
 /** The sending half of settlement: one ordered stream for each destination shard. */
 final class Outbox {
+    /**
+     * A stream has one parcel under way, for three trips through the store's queues. So a parcel must hold all that is sent
+     * meanwhile, when those are longest. The streams divide these pages, which also bounds what a destination gets at once.
+     */
+    private static final int PULL_PAGES = 24;
+
     /** A pull takes no further stream once it holds this much. */
-    private static final int PULL_BYTES = 2 * StoreLimits.PAGE_BYTES;
+    private static final int PULL_BYTES = PULL_PAGES / 2 * StoreLimits.PAGE_BYTES;
 
     private static final long RANK_MEMORY_MILLIS = 1000;
 
@@ -53,6 +60,7 @@ final class Outbox {
         Pulled.Builder pulled = Pulled.newBuilder().setOutranked(pull.getRank() > bestRank);
         // A backup that took fresh sends would only split the first relay's parcels.
         long leastAgeMillis = pulled.getOutranked() ? Integer.toUnsignedLong(pull.getLeaseMillis()) : 0;
+        int pages = pulled.getOutranked() ? 1 : Math.ceilDiv(PULL_PAGES, Math.max(1, streams.size() - 1));
         int bytes = 0;
         for (int i = 0; i < streams.size() && bytes < PULL_BYTES; i++) {
             int destination = turn;
@@ -62,11 +70,16 @@ final class Outbox {
                     && !stream.isLeased(nowMillis)
                     && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis
                     && !pull.getSkipDestinationsList().contains(destination)) {
+                List<ByteString> sends = stream.oldest(pages);
+                // A backup's lease would stop the first relay, whenever that is merely slow.
+                if (!pulled.getOutranked()) {
+                    stream.lease(sends.size(), nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis()));
+                }
                 Parcel parcel = Parcel.newBuilder()
                         .setSource(shard.number())
                         .setDestination(destination)
                         .setFirstSequence(stream.acknowledgedThrough() + 1)
-                        .addAllSends(stream.lease(nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis())))
+                        .addAllSends(sends)
                         .build();
                 bytes += parcel.getSerializedSize();
                 pulled.addParcels(parcel);

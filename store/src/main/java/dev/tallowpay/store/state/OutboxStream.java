@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreLimits;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -56,13 +57,19 @@ final class OutboxStream {
         return acknowledgedThrough() < leasedThrough && leaseStartMillis <= nowMillis && nowMillis < leaseEndMillis;
     }
 
-    /** The oldest page of sends. The stream is leased until they are acknowledged or the time is up. */
-    List<ByteString> lease(long nowMillis, long millis) {
-        List<ByteString> sends = feed.read(acknowledgedThrough(), StoreLimits.PAGE_ITEMS);
-        leasedThrough = acknowledgedThrough() + sends.size();
+    List<ByteString> oldest(int pages) {
+        List<ByteString> sends = new ArrayList<>();
+        for (int page = 0; page < pages && sends.size() < backlog(); page++) {
+            sends.addAll(feed.read(acknowledgedThrough() + sends.size(), StoreLimits.PAGE_ITEMS));
+        }
+        return sends;
+    }
+
+    /** The stream is leased until so many of its oldest sends are acknowledged, or the time is up. */
+    void lease(int sends, long nowMillis, long millis) {
+        leasedThrough = acknowledgedThrough() + sends;
         leaseStartMillis = nowMillis;
         leaseEndMillis = nowMillis + millis;
-        return sends;
     }
 
     void acknowledge(long throughSequence) {

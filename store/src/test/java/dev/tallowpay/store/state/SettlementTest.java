@@ -159,6 +159,26 @@ class SettlementTest {
     }
 
     @Test
+    void aBackupTakesOnePageAndLeavesTheStreamToTheFirstRelay(@TempDir Path folder) throws IOException {
+        StoreRequest backup = StoreRequest.newBuilder()
+                .setPull(Pull.newBuilder().setRank(1).setLeaseMillis(300))
+                .build();
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.ask(pull(300));
+            for (int page = 0; page < 5; page++) {
+                source.decide(transaction(
+                        PAYER, applying().addAllSends(Collections.nCopies(1000, send(PAYEES.get(1))))));
+            }
+            source.pass(300);
+
+            assertThat(source.ask(backup).getPulled().getParcels(0).getSendsCount())
+                    .isEqualTo(1000);
+            assertThat(source.ask(pull(300)).getPulled().getParcels(0).getSendsCount())
+                    .isEqualTo(5000);
+        }
+    }
+
+    @Test
     void aFullStreamRefusesOnlyItsOwnSendersAndLeavesTheirKeysOpen(@TempDir Path folder) throws IOException {
         try (Replica source = new Replica(folder, 0, 3)) {
             source.decide(payment("early", 1));

@@ -58,6 +58,7 @@ public final class Reception {
         } else if (visit == Visit.WALK_IN
                 && believed
                 && attempt.number() > 1
+                && hold.mayHaveLostCallers()
                 && !unanswered.contains(attempt.intention())) {
             // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
             path.note(attempt, ReturnAccount::unbookedReturn);
@@ -67,8 +68,16 @@ public final class Reception {
 
     /** Anybody can claim to retry, so one caller's word must not take everybody's slots. */
     private boolean believed(Arrival attempt, Visit visit) {
-        boolean onlyItsWord = visit == Visit.WALK_IN && (attempt.number() > 1 || attempt.ticket() != null);
-        return !onlyItsWord || witnesses.believes(attempt.caller(), clock.nanos());
+        return !onlyItsWord(attempt, visit) || witnesses.believes(attempt.caller(), clock.nanos());
+    }
+
+    private static boolean onlyItsWord(Arrival attempt, Visit visit) {
+        return visit == Visit.WALK_IN && (attempt.number() > 1 || attempt.ticket() != null);
+    }
+
+    /** Counts an attempt that is refused unread. It did come, so it is not missing, and its gateway was not silent. */
+    public void dismissed(long arrivedAt) {
+        hold.arrived(arrivedAt, true);
     }
 
     /** Whether a caller who met silence may come now. If so, a place is kept for it. */
@@ -149,7 +158,8 @@ public final class Reception {
         }
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
-        OptionalLong wait = holdsSlot || gone || !believed(attempt, visit)
+        boolean unfounded = onlyItsWord(attempt, visit) && !(hold.mayHaveLostCallers() && believed(attempt, visit));
+        OptionalLong wait = holdsSlot || gone || unfounded
                 ? OptionalLong.empty()
                 : path.book(attempt, hold.invitingPart(), patienceLeft(attempt));
         return hint(attempt, wait, path.backlogNanos());

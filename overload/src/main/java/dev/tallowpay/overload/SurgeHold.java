@@ -63,6 +63,9 @@ public final class SurgeHold {
     private double unmarkedShare;
     private long learnedAt;
 
+    /** When this process began, or callers were last left to time out by a silence. */
+    private long disturbedAt;
+
     /** For a server that stands alone. */
     public SurgeHold(Clock clock) {
         this(clock, 0, report -> {});
@@ -77,6 +80,7 @@ public final class SurgeHold {
         row = new RowTraffic(now);
         allowance = new Allowance(now);
         learnedAt = now;
+        disturbedAt = now;
     }
 
     /**
@@ -124,6 +128,11 @@ public final class SurgeHold {
     double invitingPart() {
         long now = clock.nanos();
         return now - learnedAt < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
+    }
+
+    /** Whether callers may still be returning whom no server remembers. */
+    boolean mayHaveLostCallers() {
+        return clock.nanos() - disturbedAt < AppointmentBook.HORIZON.toNanos();
     }
 
     /** See {@link RowTraffic#ownPart}. */
@@ -181,6 +190,8 @@ public final class SurgeHold {
         }
         shortfall.add(silenceNanos, row.servers(), row.arrivals(now), now);
         allowance.afterSilence(now);
+        boolean hiccup = silenceNanos > 0 && silenceNanos < SilenceWatch.PAUSE_NANOS;
+        disturbedAt = hiccup ? disturbedAt : now;
         return shortfall;
     }
 

@@ -21,6 +21,9 @@ final class UsualRate {
     /** Trouble with a smaller part of a period's traffic is everyday noise. */
     private static final double TROUBLED_PART = 0.1;
 
+    /** With the calm period that follows them, these are still short of moving the median alone. */
+    private static final int MOST_DOUBTED = 2;
+
     private final double[] rates = new double[PERIODS];
     private long periods;
     private double median;
@@ -29,6 +32,8 @@ final class UsualRate {
     private double count;
     private double troubled;
     private boolean undercounted;
+    private int doubted;
+    private double lastDoubted;
     private double latest;
     private double sustained;
 
@@ -80,10 +85,17 @@ final class UsualRate {
         boolean clearlyLower = rate < median - 3 * Math.sqrt(median);
         boolean telling = undercounted ? rate > median : troubled <= TROUBLED_PART * count || clearlyLower;
         if (periods < LEAST_PERIODS || telling) {
+            // A calm period vouches for the troubled ones before it, as far as it is no lower.
+            for (; doubted > 0; doubted--) {
+                rates[(int) (periods++ % PERIODS)] = Math.min(rate, lastDoubted);
+            }
             rates[(int) (periods++ % PERIODS)] = rate;
             double[] sorted = Arrays.copyOf(rates, (int) Math.min(periods, PERIODS));
             Arrays.sort(sorted);
             median = (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        } else if (!undercounted) {
+            doubted = rate > median ? Math.min(doubted + 1, MOST_DOUBTED) : 0;
+            lastDoubted = rate;
         }
         periodFrom = now;
         count = 0;

@@ -60,6 +60,7 @@ public final class CoordinatedEdge implements Edge {
     private final CatchUp catchUp;
     private final Trickle lateBookings;
     private boolean dismissingBacklog;
+    private long dismissedArrivedAt;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
@@ -94,6 +95,7 @@ public final class CoordinatedEdge implements Edge {
                 deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > BEHIND_NANOS && !lateBookings.tryTake(now));
         if (dismissed) {
             dismissingBacklog = now - arrivedAt > BACKLOG_NANOS;
+            dismissedArrivedAt = arrivedAt;
             alsoDismissed(flow);
         }
         return dismissed;
@@ -102,6 +104,7 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void alsoDismissed(Flow flow) {
         metrics.dismissed(flow);
+        reception.dismissed(dismissedArrivedAt);
         if (!dismissingBacklog) {
             pricing.dismissed(flow);
         }

@@ -33,7 +33,7 @@ class CoordinatedEdgeTest {
     }
 
     private final SplittableRandom random = new SplittableRandom(13);
-    private final int[] organic = new int[1200];
+    private final int[] organic = new int[1800];
     private final Tally ours = new Tally();
     private final Tally rude = new Tally();
 
@@ -139,21 +139,25 @@ class CoordinatedEdgeTest {
         }
     }
 
-    @Test
-    void oneCallerWhoPassesNewKeysOffAsRetriesTakesNobodysTicket() {
+    /** Soon after a start a gateway must believe that it has forgotten some callers, but not that one is so many. */
+    @ParameterizedTest
+    @CsvSource({"1,10", "2000,130"})
+    void callersWhoPassNewKeysOffAsRetriesTakeNobodysTicket(int liars, long stallS) {
         var bench = new EdgeBench(1);
-        for (long at = 0; at < 20 * SECOND; at += SECOND / 2000) {
-            bench.at(at, () -> bench.checkOut(0, 77, random.nextLong(), 2, PATIENCE, null, verdict -> {}));
+        long[] callers = random.longs(liars).toArray();
+        for (long at = (stallS - 5) * SECOND; at < (stallS + 10) * SECOND; at += SECOND / 2000) {
+            long liar = callers[random.nextInt(liars)];
+            bench.at(at, () -> bench.checkOut(0, liar, random.nextLong(), 2, PATIENCE, null, verdict -> {}));
         }
         firstAttempts(bench, 1, (gateway, at) -> {
             ours.hit += bench.down ? 1 : 0;
             sendOurs(bench, gateway, random.nextLong(), 1, at + PATIENCE, null, bench.down);
         });
-        bench.runUntil(10 * SECOND);
+        bench.runUntil(stallS * SECOND);
         bench.down = true;
-        bench.runUntil(11 * SECOND);
+        bench.runUntil((stallS + 1) * SECOND);
         bench.down = false;
-        bench.runUntil(50 * SECOND);
+        bench.runUntil((stallS + 40) * SECOND);
 
         assertThat(ours.share()).isGreaterThanOrEqualTo(0.99);
     }

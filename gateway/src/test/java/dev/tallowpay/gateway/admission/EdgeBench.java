@@ -36,7 +36,7 @@ final class EdgeBench {
     static final long SECOND = 1_000_000_000L;
 
     /** Calls that reached the pricing tier while it was up, in each tenth of a second. */
-    final int[] forwarded = new int[1200];
+    final int[] forwarded = new int[1800];
 
     boolean down;
 

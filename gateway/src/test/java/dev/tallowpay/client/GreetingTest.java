@@ -7,6 +7,8 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.TestGateway;
 import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** The client's greeting against a real gateway, which only this module can start. */
 class GreetingTest {
     private final AtomicInteger asked = new AtomicInteger();
+    private final Set<Long> sources = ConcurrentHashMap.newKeySet();
 
     /** Has room for the first who asks. */
     private final Edge edge = new Edge() {
@@ -25,7 +28,8 @@ class GreetingTest {
         }
 
         @Override
-        public boolean promiseRoom() {
+        public boolean promiseRoom(long source) {
+            sources.add(source);
             return asked.incrementAndGet() == 1;
         }
     };
@@ -44,6 +48,7 @@ class GreetingTest {
             assertThat(Greeting.send(url, unused, true)).isEqualTo(Welcome.ROOM);
             assertThat(Greeting.send(url, unused, true)).isEqualTo(Welcome.NO_ROOM);
             assertThat(asked).hasValue(2);
+            assertThat(sources).hasSize(1).doesNotContain(0L);
         }
     }
 }

@@ -80,9 +80,13 @@ public final class Reception {
         hold.arrived(arrivedAt, true);
     }
 
-    /** Whether a caller who met silence may come now. If so, a place is kept for it. */
-    public boolean promiseRoom() {
-        return hold.hasRoom() && vacancies.promise();
+    /**
+     * Whether a caller who met silence may come now. If so, a place is kept for it.
+     *
+     * @param source a well-mixed hash of the address that asks; 0 if that is unknown
+     */
+    public boolean promiseRoom(long source) {
+        return hold.hasRoom() && vacancies.promise(source);
     }
 
     /** Only callers who state their patience, as ours do, ask for room, and only their own kind earns it. */

@@ -14,10 +14,15 @@ final class Vacancies {
     /** With the budget's margin this is a little over what a full book takes. */
     private static final double SHARE = 0.162;
 
+    /** An address that keeps asking is always first in line, so for each place that it takes, others may borrow these. */
+    private static final int LOANS = 8;
+
     private final Clock clock;
     private final RetryBudget arrivals;
     private final BurstGuard bursts;
     private final Trickle whenQuiet;
+    private final Witnesses sources = new Witnesses();
+    private int loans;
     private long promised;
     private long promisedAt;
 
@@ -36,14 +41,25 @@ final class Vacancies {
     }
 
     /** Keeps a place for one caller, if there is room. */
-    boolean promise() {
+    boolean promise(long source) {
         long now = clock.nanos();
-        if (!(arrivals.reserve() && !bursts.displacesRetry()) && !whenQuiet.tryTake(now)) {
+        boolean insistent = !sources.believes(source, now);
+        boolean room = arrivals.reserve() || (!insistent && borrow());
+        if (!(room && !bursts.displacesRetry()) && !whenQuiet.tryTake(now)) {
             return false;
         }
+        loans = insistent ? LOANS : loans;
         promised = outstanding(now) + 1;
         promisedAt = now;
         return true;
+    }
+
+    private boolean borrow() {
+        if (loans == 0) {
+            return false;
+        }
+        loans--;
+        return arrivals.admitBooked();
     }
 
     /** Lets a retry without a ticket take a place that was kept, if there is one. Places are not personal. */

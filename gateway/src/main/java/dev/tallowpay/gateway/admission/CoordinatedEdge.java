@@ -111,8 +111,8 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
-    public boolean promiseRoom() {
-        boolean room = reception.promiseRoom();
+    public boolean promiseRoom(long source) {
+        boolean room = reception.promiseRoom(source);
         metrics.greeted(room);
         observer.sent(WorkObserver.Upkeep.GREETINGS);
         return room;

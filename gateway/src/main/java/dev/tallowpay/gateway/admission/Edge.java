@@ -11,7 +11,7 @@ public interface Edge {
     void submit(Attempt attempt, Consumer<Verdict> done);
 
     /** Whether a device that met silence may come back now. It asks below HTTP, and sends nothing if not. */
-    default boolean promiseRoom() {
+    default boolean promiseRoom(long source) {
         return true;
     }
 

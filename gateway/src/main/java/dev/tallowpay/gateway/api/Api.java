@@ -44,8 +44,8 @@ public final class Api implements RequestHandler {
     }
 
     @Override
-    public boolean promiseRoom() {
-        return edge.promiseRoom();
+    public boolean promiseRoom(long source) {
+        return edge.promiseRoom(source);
     }
 
     @Override

@@ -8,6 +8,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.age = new InputAge(connectedAfter, now());
         this.readAt = connectedAfter;
         this.activeIn = all.sweep();
+    }
+
+    /** A hash of the caller's address. One IPv6 host can choose the second half of its own, so that is left out. */
+    long source() {
+        if (!(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+            return 0;
+        }
+        byte[] address = Arrays.copyOf(remote.getAddress().getAddress(), Long.BYTES);
+        return new SplittableRandom(ByteBuffer.wrap(address).getLong()).nextLong();
     }
 
     void speak(Session protocol) {

@@ -296,7 +296,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     public void onSettings(Http2Settings settings) {
         apply(settings);
         if (settings.containsKey(RetryPlan.ROOM_SETTING)) {
-            boolean room = connection.all().handler().promiseRoom();
+            boolean room = connection.all().handler().promiseRoom(connection.source());
             Http2Settings answer = new Http2Settings();
             answer.put(RetryPlan.ROOM_SETTING, Long.valueOf(room ? 1 : 0));
             Frames.settings(output().frames(), answer);

@@ -13,8 +13,8 @@ public interface RequestHandler {
         return false;
     }
 
-    /** The answer to {@link dev.tallowpay.overload.RetryPlan#ROOM_SETTING}. */
-    default boolean promiseRoom() {
+    /** The answer to {@link dev.tallowpay.overload.RetryPlan#ROOM_SETTING}, for a caller at the address with this hash. */
+    default boolean promiseRoom(long source) {
         return true;
     }
 }

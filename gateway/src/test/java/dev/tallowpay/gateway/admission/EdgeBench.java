@@ -109,8 +109,8 @@ final class EdgeBench {
         gateways.get(gateway).run(() -> edges.get(gateway).submit(attempt, done));
     }
 
-    boolean promiseRoom(int gateway) {
-        return edges.get(gateway).promiseRoom();
+    boolean promiseRoom(int gateway, long source) {
+        return edges.get(gateway).promiseRoom(source);
     }
 
     /** Sends an unmarked request that has no key. */

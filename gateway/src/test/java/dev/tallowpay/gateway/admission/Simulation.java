@@ -281,7 +281,7 @@ final class Simulation {
                 bench.at(bench.nanos() + Survey.REPLY_WITHIN_NANOS, () -> end.accept(Welcome.NONE));
                 return;
             }
-            Welcome welcome = bench.promiseRoom(gateway) ? Welcome.ROOM : Welcome.NO_ROOM;
+            Welcome welcome = bench.promiseRoom(gateway, key) ? Welcome.ROOM : Welcome.NO_ROOM;
             bench.at(crossed(gateway, bench.nanos() + GREETING_TAKES), () -> end.accept(welcome));
         }
 

@@ -18,6 +18,8 @@ final class Allowance {
 
     private static final double LEAST_WINDOW = 1000;
 
+    private static final double SLOW_LINK_SECONDS = 0.25;
+
     /** Late copies come at once after a silence, except from callers who first wait for a connection. */
     private static final long STRAGGLING_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -86,6 +88,15 @@ final class Allowance {
 
     boolean has(Rank rank, long now) {
         return tokens.has(now, rank.keptPart());
+    }
+
+    /**
+     * Over a slow link, a window's arrivals are not its organic requests: they differ by chance at both ends. This part
+     * of the retry share leaves room for that.
+     */
+    double partOnSlowLink() {
+        double deviation = Math.sqrt(2 * SLOW_LINK_SECONDS * usual) / Math.max(LEAST_WINDOW, usual);
+        return Math.min(1, (BOUND - 1 - CHANCE * deviation) / (CEILING - 1));
     }
 
     private void adjust(long now) {

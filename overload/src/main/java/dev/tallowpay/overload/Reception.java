@@ -132,7 +132,7 @@ public final class Reception {
     /** A first attempt funds its path's budget, and a retry spends it. */
     public Entry admit(Arrival attempt, Visit visit, RetryPath path) {
         if (visit == Visit.FIRST) {
-            path.fund();
+            path.fund(hold.fundingPart());
             return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
         if (path.admits(visit, clock.nanos() - attempt.arrivedAt()) && hold.admits(Rank.RETRY)) {

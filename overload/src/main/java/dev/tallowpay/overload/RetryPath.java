@@ -32,9 +32,9 @@ public final class RetryPath {
         entry.accept(group.returns.of(attempt));
     }
 
-    void fund() {
+    void fund(double part) {
         group.firstAttempts.record(clock.nanos());
-        budget().fund(group.leftByCopies(share));
+        budget().fund(part * group.leftByCopies(share));
     }
 
     /** Notes whether the answer to what passed as a first attempt showed its key to have been used before. */

@@ -82,7 +82,7 @@ final class Shortfall {
         double chance = 2e9 * Math.sqrt(Math.max(0, arrivals - arrivalsBefore)) / perSecond;
         boolean madeUp =
                 missing < (mayBePause ? HARMLESS_NANOS - chance : -Math.max(chance, RATE_ERROR * (now - dueFrom)));
-        mayBeDelay &= !mayBePause || missing > DELAY_NANOS;
+        mayBeDelay &= !mayBePause || missing > DELAY_NANOS - chance;
         mayBePause = false;
         reviewAt = now + REVIEW_NANOS;
         return madeUp;

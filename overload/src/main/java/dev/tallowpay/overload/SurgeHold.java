@@ -130,6 +130,11 @@ public final class SurgeHold {
         return now - learnedAt < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
     }
 
+    /** The part of the retry share to pass on. See {@link Allowance#partOnSlowLink}. */
+    double fundingPart() {
+        return shortfall != null && shortfall.mayBeDelay(clock.nanos()) ? allowance.partOnSlowLink() : 1;
+    }
+
     /** Whether callers may still be returning whom no server remembers. */
     boolean mayHaveLostCallers() {
         return clock.nanos() - disturbedAt < AppointmentBook.HORIZON.toNanos();

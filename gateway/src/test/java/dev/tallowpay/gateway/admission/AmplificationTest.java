@@ -102,6 +102,19 @@ class AmplificationTest {
         assertThat(figures.atGateways()).isLessThan(1.175);
     }
 
+    /** In these seeds chance hides the delay, or lowers the organic requests just as it ends. */
+    @ParameterizedTest
+    @CsvSource({"300,271", "300,378", "1200,91", "1200,194"})
+    void holdsInLightTrafficWhenADelayFallsOnAFullBook(int perSecond, int seed) {
+        withinBound(
+                new Load(1, perSecond, 15, 0),
+                List.of(
+                        new Mishap(Kind.HOLD, 1, CALM_S, CALM_S + 3),
+                        new Mishap(Kind.DELAY, 1, CALM_S + 7, CALM_S + 11),
+                        new Mishap(Kind.STALL, 1, CALM_S + 8, CALM_S + 10)),
+                seed);
+    }
+
     @Test
     void aSmallFleetHasItsRetryBudgetSoonAfterASilence() {
         Figures figures =

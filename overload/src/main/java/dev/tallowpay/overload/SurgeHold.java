@@ -190,7 +190,8 @@ public final class SurgeHold {
     }
 
     private Shortfall hold(long silenceNanos, long now) {
-        if (shortfall == null || shortfall.outdated(now)) {
+        // The time of this silence has taught nothing about the rate.
+        if (shortfall == null || shortfall.outdated(now - silenceNanos)) {
             shortfall = new Shortfall(row.perSecond(now), row.arrivals(now), now);
         }
         shortfall.add(silenceNanos, row.servers(), row.arrivals(now), now);
@@ -215,7 +216,7 @@ public final class SurgeHold {
     }
 
     private boolean holding(long now) {
-        if (shortfall != null && shortfall.givenUp(now)) {
+        if (shortfall != null && shortfall.givenUp(now) && !watch.silent(now)) {
             shortfall = null;
         }
         return shortfall != null;

@@ -115,6 +115,18 @@ class AmplificationTest {
                 seed);
     }
 
+    /** Between the two, their unmarked retries look like twice the traffic. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 11})
+    void holdsWhenForeignCallersMeetASecondSilence(int gapS) {
+        withinBound(
+                new Load(2, 3000, 30, 0.5),
+                List.of(
+                        new Mishap(Kind.RESET, 2, CALM_S, CALM_S + 8),
+                        new Mishap(Kind.FREEZE, 2, CALM_S + 8 + gapS, CALM_S + 18 + gapS)),
+                1);
+    }
+
     @Test
     void aSmallFleetHasItsRetryBudgetSoonAfterASilence() {
         Figures figures =

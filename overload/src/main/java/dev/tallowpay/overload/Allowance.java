@@ -21,7 +21,7 @@ final class Allowance {
     private static final double SLOW_LINK_SECONDS = 0.25;
 
     /** Late copies come at once after a silence, except from callers who first wait for a connection. */
-    private static final long STRAGGLING_NANOS = Duration.ofSeconds(2).toNanos();
+    static final long STRAGGLING_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** No shorter than the shortest silence, so that an earlier window has room for what is lent within it. */
     private static final long LENDING_NANOS = Duration.ofMillis(100).toNanos();

@@ -21,7 +21,7 @@ final class Shortfall {
     /** A shortfall of this span's traffic, a second after a short silence, shows that the link has stayed slow. */
     private static final long DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** How far the usual rate may be off. A surplus beyond that is growth. */
+    /** How far the usual rate may be off, beyond chance. A surplus beyond that is growth. */
     private static final double RATE_ERROR = 0.025;
 
     /** TCP works off its backlog for seconds over a slow link. Holding a rise of this much still serves nine in ten. */
@@ -80,8 +80,8 @@ final class Shortfall {
     boolean madeUp(double arrivals, long now) {
         long missing = missingNanos(arrivals, now);
         double chance = 2e9 * Math.sqrt(Math.max(0, arrivals - arrivalsBefore)) / perSecond;
-        boolean madeUp =
-                missing < (mayBePause ? HARMLESS_NANOS - chance : -Math.max(chance, RATE_ERROR * (now - dueFrom)));
+        double surplus = Math.max(chance, (RATE_ERROR + 1 / Math.sqrt(perSecond)) * (now - dueFrom));
+        boolean madeUp = missing < (mayBePause ? HARMLESS_NANOS - chance : -surplus);
         mayBeDelay &= !mayBePause || missing > DELAY_NANOS - chance;
         mayBePause = false;
         reviewAt = now + REVIEW_NANOS;

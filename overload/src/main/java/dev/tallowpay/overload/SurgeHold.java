@@ -61,7 +61,7 @@ public final class SurgeHold {
     private final Allowance allowance;
     private @Nullable Shortfall shortfall;
     private double unmarkedShare;
-    private long learnedAt;
+    private long cautiousUntil;
 
     /** When this process began, or callers were last left to time out by a silence. */
     private long disturbedAt;
@@ -79,7 +79,7 @@ public final class SurgeHold {
         watch = new SilenceWatch(now);
         row = new RowTraffic(now);
         allowance = new Allowance(now);
-        learnedAt = now;
+        cautiousUntil = now;
         disturbedAt = now;
     }
 
@@ -96,6 +96,9 @@ public final class SurgeHold {
             row.rejoin(hold(silence, now).perSecond, now);
             toOthers.accept(row.report(true, silence, now));
             allowance.lend(now);
+            if (silence > SilenceWatch.PAUSE_NANOS) {
+                cautiousUntil = now + Math.max(Allowance.STRAGGLING_NANOS, cautiousUntil - now);
+            }
             divide(now);
         }
         row.arrived(stale, now);
@@ -122,12 +125,12 @@ public final class SurgeHold {
 
     /**
      * The part of the retry share to invite callers back at. An invitation that crosses a slow link is taken up late, on
-     * top of those that are sent once the link is quick again. And a new process has yet to learn its rates, and how many
+     * top of those that are sent once the link is quick again. After a long silence, first attempts that waited for a connection take some of the room. And a new process has yet to learn its rates, and how many
      * callers the last one invited.
      */
     double invitingPart() {
         long now = clock.nanos();
-        return now - learnedAt < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
+        return now - cautiousUntil < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
     }
 
     /** The part of the retry share to pass on. See {@link Allowance#partOnSlowLink}. */
@@ -182,7 +185,7 @@ public final class SurgeHold {
             long now = clock.nanos();
             row.expect(servers, now + Shortfall.LONGEST_LATE_NANOS);
             row.settleAt(usualTotal);
-            learnedAt = now + LEARNING_NANOS;
+            cautiousUntil = now + LEARNING_NANOS;
             watch.resume(gap.toNanos());
             // It has also forgotten which requests were turned away, and their retries will look new.
             hold(gap.toNanos(), now).raiseTo(Shortfall.LONGEST_LATE_NANOS, row.arrivals(now), now);

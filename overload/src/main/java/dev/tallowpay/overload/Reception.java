@@ -154,7 +154,8 @@ public final class Reception {
         }
         // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
         boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
-        if (attempt.keyed() || attempt.number() == 0) {
+        // Nothing will fund a deserted flow's retries, so there an intention must in the end be forgotten.
+        if ((attempt.keyed() || attempt.number() == 0) && !(holdsSlot && path.deserted())) {
             unanswered.add(attempt.intention());
         }
         if (visit == Visit.FIRST) {

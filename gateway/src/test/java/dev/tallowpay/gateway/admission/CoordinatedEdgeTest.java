@@ -93,6 +93,21 @@ class CoordinatedEdgeTest {
         assertThat(replies).hasSize(callers).hasOnlyElementsOfType(Reply.Answer.class);
     }
 
+    @Test
+    void aBatchThatWasRefusedAndKeepsAskingGetsThroughOnceItIsForgotten() {
+        var bench = new EdgeBench(1);
+        bench.down = true;
+        for (long at = 0; at < SECOND; at += SECOND / 5000) {
+            bench.at(at, () -> insist(bench, random.nextLong()));
+        }
+        bench.runUntil(SECOND);
+        bench.down = false;
+        bench.runUntil(125 * SECOND);
+
+        assertThat(Arrays.stream(bench.forwarded, 0, 600).sum()).isLessThan(400);
+        assertThat(Arrays.stream(bench.forwarded).sum()).isEqualTo(5000);
+    }
+
     /** Callers wait half a second to connect and then go to the other gateway, where some arrive after the cut has healed. */
     @Test
     void markedCallersWhoGaveUpOnACutGatewayStayUnderTheBoundWhenItHeals() {
@@ -184,6 +199,14 @@ class CoordinatedEdgeTest {
         bench.runUntil(50 * SECOND);
 
         assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+    }
+
+    private static void insist(EdgeBench bench, long key) {
+        bench.checkOut(0, key, 0, 0, null, verdict -> {
+            if (!(verdict.reply() instanceof Reply.Answer)) {
+                bench.after(Duration.ofSeconds(2), () -> insist(bench, key));
+            }
+        });
     }
 
     private void firstAttempts(EdgeBench bench, int gateways, BiConsumer<Integer, Long> travel) {

@@ -81,11 +81,7 @@ with marked callers alone it is lifted 3 s after a long silence. That gives 89%.
 - **"Checkouts are lost for want of slots."** On real processes a tenth of booked retries were being displaced by `BurstGuard`, which charged a retry for every late call. A queue that stood
   at 40 ms for a second cost a second of retries, though only 40 ms of calls can cross into the next second. It now charges for the longest wait.
 
-## What is still open
-
-- A delay on the callers' link that lasts over 20 s ends unwatched: 1.31x behind the gateway for 200 ms of delay.
-- Under four calls a second at each gateway, the floor for lone callers passes the bound: 1.22x at three.
-- Beyond eight gateways a hold sees one row. With eight of nine gateways refusing connections during a brownout, the last one booked for all of them (1.27x).
+Later work is in [slack under the bound](slack.md), [holds and honest traffic](honest-holds.md) and [false marks](false-marks.md).
 
 ## A hold lasts at least as long as the silence
 

@@ -11,3 +11,4 @@ thresholds:
   - {metric: p99_ms, from: 10s, max: 100}
   - {metric: p99_ms, from: 550s, max: 100}
   - {metric: memory_growth, max: 0.1}
+  - {metric: settlement_lag_s, max: 5}

@@ -5,3 +5,4 @@ streams:
 thresholds:
   - {metric: refused_share, max: 0}
   - {metric: p99_ms, max: 50}
+  - {metric: settlement_lag_s, max: 1}

@@ -76,7 +76,7 @@ final class Thresholds {
                         .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY)));
             case RESTARTS, SCALING_MOVES ->
                 observed(threshold).boxed().reduce(Double::sum).orElse(null);
-            case MEMORY_GROWTH -> most(observed(threshold));
+            case MEMORY_GROWTH, SETTLEMENT_LAG_S -> most(observed(threshold));
         };
     }
 

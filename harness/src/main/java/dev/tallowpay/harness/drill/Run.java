@@ -96,6 +96,7 @@ final class Run {
         observers.put(Metric.MEMORY_GROWTH, resources::memoryGrowth);
         try (Ticker ticker = new Ticker(zeroNanos, voidCauses::add)) {
             ticker.every(Duration.ofSeconds(1), resources::sample);
+            watchSettlement(stage.fleet(), ticker);
             automate(stage.fleet(), ticker, note);
             timeline.start(scenario.faults(), options.seed());
             if (generator != null) {
@@ -126,6 +127,16 @@ final class Run {
                 scenario.expectsRefusals(),
                 notes,
                 observed);
+    }
+
+    /** Only if a threshold asks, since scrapes cost the nodes CPU. */
+    private void watchSettlement(Fleet fleet, Ticker ticker) {
+        if (scenario.thresholds().apply(capacityPerS()).stream()
+                .anyMatch(threshold -> threshold.metric() == Metric.SETTLEMENT_LAG_S)) {
+            SettlementWatch watch = new SettlementWatch(fleet);
+            ticker.every(SettlementWatch.PERIOD, watch::sample);
+            observers.put(Metric.SETTLEMENT_LAG_S, watch::longestLagS);
+        }
     }
 
     private void automate(Fleet fleet, Ticker ticker, Consumer<String> note) {

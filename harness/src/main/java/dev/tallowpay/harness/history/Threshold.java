@@ -44,12 +44,14 @@ public record Threshold(
         FINISH_P99_S,
         /** As in the recovery promise. Takes no stream, population, kind or window. */
         RECOVERY_S,
-        /** Healthy nodes that the supervisor restarted. Like the next two, it is for the whole run. */
+        /** Healthy nodes that the supervisor restarted. Like the next three, it is for the whole run. */
         RESTARTS,
         /** Times that the autoscaler resized a tier. */
         SCALING_MOVES,
         /** The most that a tier's memory grew over the second half of the run, as a share of it. */
-        MEMORY_GROWTH
+        MEMORY_GROWTH,
+        /** The longest that a credit was seen to have waited in an outbox. */
+        SETTLEMENT_LAG_S
     }
 
     public Threshold {

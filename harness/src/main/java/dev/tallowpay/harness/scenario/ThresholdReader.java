@@ -71,7 +71,7 @@ final class ThresholdReader {
         }
         List<String> ignored = switch (metric) {
             case RECOVERY_S -> List.of("stream", "population", "kind", "from", "to");
-            case RESTARTS, SCALING_MOVES, MEMORY_GROWTH ->
+            case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S ->
                 List.of("stream", "population", "kind", "from", "to", "during");
             default -> List.of();
         };

@@ -42,3 +42,22 @@ load, just as it recovers. The price is chance: a small book can overflow while 
 - **Wrong guess: a gateway with traffic has budget.** Budgets are per flow, but the allowance for a quiet system looked at the
   whole gateway. In a run of checkouts alone, a refused attempt to close a key was a retry that nothing funded, and took 26 s.
   Then the audit found that its hint came from the same book, up to 30 s away. A close is now never a retry.
+
+## A second chance
+
+In `compare-4s` at 76,000 and 83,000 a second we lost 8 and 2,109 stalled checkouts, where a rival with no book lost 4 and 1. A hiccup displaces booked retries, and those were booked
+again at the far end of the book, in the last moments of their patience. A second hiccup there left them nothing.
+
+We modelled the book alone: 60,000 first attempts a second, a 4 s stall, 30 s of patience, and hiccups that displace some of a second's retries. Each cell is the mean loss of 240,000, and the seeds of
+12 that lost nobody.
+
+| Open part of a page | Patience to spare | Calm | Some hiccups | Many | Median wait, calm |
+|--:|--:|---|---|---|--:|
+| 96% | 0 | 0; 11 | 36; 7 | 630; 0 | 14.6 s |
+| 96% | 3 s | 0; 12 | 45; 8 | 2,717; 0 | 14.3 s |
+| 92% | 0 | 1; 9 | 2; 7 | 210; 2 | 15.1 s |
+| **92%** | **2 s** | 0; 12 | 0; 12 | 1,267; 1 | 14.8 s |
+| 88% | 2 s | 0; 12 | 0; 12 | 164; 8 | 15.3 s |
+
+88% is better in the model, but room that is kept and not used goes to walk-ins, and they then passed the 2% that `AppointmentsTest` allows them. With many hiccups the choice loses twice as many as
+before; we took that for losing nobody in the usual case.

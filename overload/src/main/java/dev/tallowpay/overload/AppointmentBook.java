@@ -18,7 +18,10 @@ public final class AppointmentBook {
     private static final int PAGES = (int) (HORIZON.toNanos() / PAGE_NANOS);
 
     /** The rest of each page is kept for callers who cannot wait for a later one, such as those refused a second time. */
-    private static final double OPEN_PART = 0.96;
+    private static final double OPEN_PART = 0.92;
+
+    /** A slot this near the end of a caller's patience leaves no time for another, should a hiccup take it. */
+    private static final long SECOND_CHANCE_PAGES = Duration.ofSeconds(2).toNanos() / PAGE_NANOS;
 
     /** Its multiples spread evenly over [0, 1), however many of them are taken. */
     private static final double GOLDEN_RATIO = 0.6180339887498949;
@@ -52,7 +55,7 @@ public final class AppointmentBook {
         turnTo((now + NOTICE_NANOS) / PAGE_NANOS + 1);
         long endPage = (now + Math.min(patienceNanos, HORIZON.toNanos()) - RetryPlan.LAST_CALL_NANOS) / PAGE_NANOS;
         double perPage = slotsPerSecond * PAGE_NANOS / 1e9;
-        Search search = open.findsRoom(perPage, endPage) ? open : kept;
+        Search search = open.findsRoom(perPage, endPage - SECOND_CHANCE_PAGES) ? open : kept;
         if (!search.findsRoom(perPage, endPage)) {
             return OptionalLong.empty();
         }

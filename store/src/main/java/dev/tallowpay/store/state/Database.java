@@ -38,7 +38,7 @@ final class Database implements AutoCloseable {
         this.folder = folder;
         this.tuning = tuning;
         this.db = db;
-        this.merger = new Merger(db, tuning.mergePace(), folder);
+        this.merger = new Merger(db, tuning, folder);
     }
 
     static Database open(Path folder, MemoryBudget memory) throws IOException {

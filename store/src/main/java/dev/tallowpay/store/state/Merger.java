@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.CompactionOptions;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -38,15 +37,15 @@ final class Merger implements AutoCloseable {
             Thread.ofPlatform().name("merge").daemon().factory());
     private final Set<List<SortedRun>> underWay = ConcurrentHashMap.newKeySet();
     private final RocksDB db;
-    private final RateLimiter limiter;
+    private final Tuning tuning;
     private final Path folder;
 
     private long flushedAtNanos = System.nanoTime();
     private volatile double flushedBytesPerSecond;
 
-    Merger(RocksDB db, RateLimiter limiter, Path folder) {
+    Merger(RocksDB db, Tuning tuning, Path folder) {
         this.db = db;
-        this.limiter = limiter;
+        this.tuning = tuning;
         this.folder = folder;
     }
 
@@ -62,7 +61,7 @@ final class Merger implements AutoCloseable {
 
     private synchronized void setPace() {
         long each = Math.max(SLOWEST_BYTES_PER_SECOND, (long) (PACE * flushedBytesPerSecond));
-        limiter.setBytesPerSecond(each * Math.max(1, underWay.size()));
+        tuning.paceMerges(each, Math.max(1, underWay.size()));
     }
 
     private void startDue() {
@@ -71,12 +70,19 @@ final class Merger implements AutoCloseable {
         List<SortedRun> runs = SortedRun.allOf(db.getColumnFamilyMetaData());
         int firstIdle = 1 + busy.stream().mapToInt(runs::indexOf).max().orElse(-1);
         for (List<SortedRun> due : SortedRun.dueAmong(runs.subList(firstIdle, runs.size()), width)) {
-            // A merge that filled the disk would stop the log too, and then be thrown away.
-            if (SortedRun.bytesOf(due) < folder.toFile().getUsableSpace()) {
+            if (fits(due, underWay, folder.toFile().getUsableSpace())) {
                 underWay.add(due);
                 threads.execute(() -> merge(due, SortedRun.levelFor(due, runs)));
             }
         }
+    }
+
+    /**
+     * A merge that filled the disk would stop the log too, and then be thrown away. It needs room for its output, for
+     * the flushes that it keeps pace with, and for the other merges.
+     */
+    static boolean fits(List<SortedRun> due, Set<List<SortedRun>> underWay, long freeBytes) {
+        return 2 * SortedRun.bytesOf(due) + underWay.stream().mapToLong(SortedRun::bytesOf).sum() < freeBytes;
     }
 
     private void merge(List<SortedRun> runs, int level) {

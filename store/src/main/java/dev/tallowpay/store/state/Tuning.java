@@ -5,11 +5,14 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's settings, and the native objects that hold them. */
 final class Tuning implements AutoCloseable {
@@ -18,12 +21,17 @@ final class Tuning implements AutoCloseable {
 
     private static final long PACE_STEP_MICROS = 20_000;
 
+    /** No tier of merges drops more than is flushed, and a store seldom has more tiers than this at work. */
+    private static final int DELETION_PACE = 4;
+
     private final Cache cache;
+    private final SstFileManager deletions;
     private final BloomFilter filter = new BloomFilter(10);
     private final RateLimiter mergePace = new RateLimiter(Merger.SLOWEST_BYTES_PER_SECOND, PACE_STEP_MICROS);
     private final Options options;
 
     Tuning(MemoryBudget memory) {
+        deletions = pacedDeletions();
         cache = new LRUCache(memory.blockCacheBytes(), 0, false, 0.7);
         options = new Options()
                 .setCreateIfMissing(true)
@@ -31,6 +39,7 @@ final class Tuning implements AutoCloseable {
                 .setNumLevels(SortedRun.LEVELS)
                 .setDisableAutoCompactions(true)
                 .setRateLimiter(mergePace)
+.setSstFileManager(deletions)
                 // A merge works until it has filled this, and then waits its turn.
                 .setWritableFileMaxBufferSize(256 * KIB)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -50,8 +59,20 @@ final class Tuning implements AutoCloseable {
         return options;
     }
 
-    RateLimiter mergePace() {
-        return mergePace;
+    void paceMerges(long bytesPerSecondOfEach, int merges) {
+        mergePace.setBytesPerSecond(bytesPerSecondOfEach * merges);
+        deletions.setDeleteRateBytesPerSecond(DELETION_PACE * bytesPerSecondOfEach);
+    }
+
+    /** Freeing a merge's input at once, with its pages in the cache, stalls the disk and even the whole machine. */
+    private static SstFileManager pacedDeletions() {
+        try {
+            double mostTrashPerLiveByte = 4;
+            return new SstFileManager(
+                    Env.getDefault(), null, DELETION_PACE * Merger.SLOWEST_BYTES_PER_SECOND, mostTrashPerLiveByte, 2 * MIB);
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot set up the deletion of files", e);
+        }
     }
 
     /** Indexes and filters are split into blocks and cached like data, or they would grow with it. */
@@ -72,6 +93,7 @@ final class Tuning implements AutoCloseable {
     @Override
     public void close() {
         options.close();
+        deletions.close();
         mergePace.close();
         filter.close();
         cache.close();

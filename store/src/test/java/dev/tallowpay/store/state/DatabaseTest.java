@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.store.api.Placement;
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,11 +40,7 @@ class DatabaseTest {
                 }
                 flush(database);
             }
-            await().atMost(Duration.ofMinutes(1)).until(() -> {
-                writes.put(StorageKeys.SHARD, null);
-                flush(database);
-                return tableFiles() < 25;
-            });
+            flushUntil(database, () -> tableFiles().size() < 25);
 
             assertHolds(database, keys, latest);
         }
@@ -73,6 +71,28 @@ class DatabaseTest {
             try (Database copy = Database.open(checkpoint, Replica.ROOMY)) {
                 assertHolds(copy, keys, latest);
             }
+        }
+    }
+
+    /** Deletion shortens a file step by step, and a checkpoint's files are links to the same ones. */
+    @Test
+    void mergedFilesAreDeletedButACheckpointOfThemStaysWhole(@TempDir Path elsewhere) throws IOException {
+        List<byte[]> keys = keys("k", 1_000);
+        Path checkpoint = elsewhere.resolve("checkpoint");
+        try (Database database = Database.open(folder, Replica.ROOMY)) {
+            for (int flush = 1; flush <= 10; flush++) {
+                for (byte[] key : keys) {
+                    writes.put(key, new byte[5_000 + flush]);
+                }
+                flush(database);
+                if (flush == 3) {
+                    database.checkpoint(checkpoint);
+                }
+            }
+            flushUntil(database, () -> tableFiles().stream().mapToLong(File::length).sum() < 25_000_000);
+        }
+        try (Database copy = Database.open(checkpoint, Replica.ROOMY)) {
+            assertThat(keys).allSatisfy(key -> assertThat(copy.get(key)).hasSize(5_003));
         }
     }
 
@@ -118,9 +138,19 @@ class DatabaseTest {
         writes.clear();
     }
 
-    private long tableFiles() throws IOException {
+    /** Only a flush starts a merge, and files that were being read as their merge ended go after the next. */
+    private void flushUntil(Database database, Callable<Boolean> condition) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            writes.put(StorageKeys.SHARD, null);
+            flush(database);
+            return condition.call();
+        });
+    }
+
+    /** With those that await deletion. */
+    private List<File> tableFiles() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(".sst")).count();
+            return files.map(Path::toFile).filter(file -> file.getName().contains(".sst")).toList();
         }
     }
 

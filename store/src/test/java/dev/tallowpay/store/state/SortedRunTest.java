@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,15 @@ class SortedRunTest {
                 .as("small, and as 0.2.0 left it")
                 .isEqualTo(6);
         assertThat(SortedRun.levelFor(runs, runs)).isEqualTo(SortedRun.LEVELS - 1);
+    }
+
+    @Test
+    void aMergeLeavesRoomForTheFlushesAndMergesBesideIt() {
+        List<SortedRun> due = List.of(run(0, 60), run(0, 40));
+
+        assertThat(Merger.fits(due, Set.of(), 190 << 20)).isFalse();
+        assertThat(Merger.fits(due, Set.of(), 210 << 20)).isTrue();
+        assertThat(Merger.fits(due, Set.of(List.of(run(6, 500))), 690 << 20)).isFalse();
     }
 
     private static SortedRun run(int level, long mib) {

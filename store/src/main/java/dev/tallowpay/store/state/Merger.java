@@ -82,7 +82,9 @@ final class Merger implements AutoCloseable {
      * the flushes that it keeps pace with, and for the other merges.
      */
     static boolean fits(List<SortedRun> due, Set<List<SortedRun>> underWay, long freeBytes) {
-        return 2 * SortedRun.bytesOf(due) + underWay.stream().mapToLong(SortedRun::bytesOf).sum() < freeBytes;
+        return 2 * SortedRun.bytesOf(due)
+                        + underWay.stream().mapToLong(SortedRun::bytesOf).sum()
+                < freeBytes;
     }
 
     private void merge(List<SortedRun> runs, int level) {

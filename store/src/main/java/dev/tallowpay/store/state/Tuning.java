@@ -39,7 +39,7 @@ final class Tuning implements AutoCloseable {
                 .setNumLevels(SortedRun.LEVELS)
                 .setDisableAutoCompactions(true)
                 .setRateLimiter(mergePace)
-.setSstFileManager(deletions)
+                .setSstFileManager(deletions)
                 // A merge works until it has filled this, and then waits its turn.
                 .setWritableFileMaxBufferSize(256 * KIB)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
@@ -69,7 +69,11 @@ final class Tuning implements AutoCloseable {
         try {
             double mostTrashPerLiveByte = 4;
             return new SstFileManager(
-                    Env.getDefault(), null, DELETION_PACE * Merger.SLOWEST_BYTES_PER_SECOND, mostTrashPerLiveByte, 2 * MIB);
+                    Env.getDefault(),
+                    null,
+                    DELETION_PACE * Merger.SLOWEST_BYTES_PER_SECOND,
+                    mostTrashPerLiveByte,
+                    2 * MIB);
         } catch (RocksDBException e) {
             throw new StorageException("cannot set up the deletion of files", e);
         }

@@ -89,7 +89,9 @@ class DatabaseTest {
                     database.checkpoint(checkpoint);
                 }
             }
-            flushUntil(database, () -> tableFiles().stream().mapToLong(File::length).sum() < 25_000_000);
+            flushUntil(
+                    database,
+                    () -> tableFiles().stream().mapToLong(File::length).sum() < 25_000_000);
         }
         try (Database copy = Database.open(checkpoint, Replica.ROOMY)) {
             assertThat(keys).allSatisfy(key -> assertThat(copy.get(key)).hasSize(5_003));
@@ -150,7 +152,9 @@ class DatabaseTest {
     /** With those that await deletion. */
     private List<File> tableFiles() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(Path::toFile).filter(file -> file.getName().contains(".sst")).toList();
+            return files.map(Path::toFile)
+                    .filter(file -> file.getName().contains(".sst"))
+                    .toList();
         }
     }
 

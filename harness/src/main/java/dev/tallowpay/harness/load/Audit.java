@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** One lane's share of the final read. It records what the API says, and judges nothing. */
 final class Audit {
-    private static final int PAGE = 500;
     private static final int ORDERS_READ_ONE_IN = 32;
 
     private final Lane lane;
@@ -90,45 +89,52 @@ final class Audit {
     }
 
     private void feed(Batch batch, int owner, Cursor after, Consumer<Cursor> atEnd) {
-        batch.ask(lane.asks.page(Kind.EVENTS, owner, after, PAGE), body -> {
-            if (!body.events.isEmpty()) {
-                lane.history.add(FeedPage.newBuilder()
-                        .setOwner(owner)
-                        .addAllEvents(body.events)
-                        .build());
+        var pages = new FeedReader.Pages() {
+            @Override
+            public void ask(Cursor cursor, boolean guess, Consumer<Body> then) {
+                Ask page = lane.asks.page(Kind.EVENTS, owner, cursor, FeedReader.PAGE);
+                if (guess) {
+                    batch.guess(page, then);
+                } else {
+                    batch.ask(page, then);
+                }
             }
-            if (!Names.isShopper(owner)) {
-                merchantEvents += body.events.size();
-                merchantOrders += body.events.stream()
-                        .filter(event -> event.getKind() == Kind.CHECKOUT.ordinal())
-                        .count();
+
+            @Override
+            public void stuck(Cursor at) {
+                failAsStuck(batch, owner, at);
             }
-            Cursor next = new Cursor(body.next, 0);
-            if (!body.more) {
-                atEnd.accept(next);
-            } else if (advances(batch, owner, after, next)) {
-                feed(batch, owner, next, atEnd);
-            }
-        });
+        };
+        new FeedReader(pages, page -> record(owner, page), atEnd).readFrom(after);
+    }
+
+    private void record(int owner, Body page) {
+        if (!page.events.isEmpty()) {
+            lane.history.add(FeedPage.newBuilder().setOwner(owner).addAllEvents(page.events).build());
+        }
+        if (!Names.isShopper(owner)) {
+            merchantEvents += page.events.size();
+            merchantOrders += page.events.stream()
+                    .filter(event -> event.getKind() == Kind.CHECKOUT.ordinal())
+                    .count();
+        }
     }
 
     private void orders(Batch batch, FinalState.Builder state, Cursor after, Runnable atEnd) {
-        batch.ask(lane.asks.page(Kind.ORDERS, state.getOwner(), after, PAGE), body -> {
+        batch.ask(lane.asks.page(Kind.ORDERS, state.getOwner(), after, FeedReader.PAGE), body -> {
             state.setOrdersDigest(state.getOrdersDigest() + body.ordersDigest);
             Cursor next = new Cursor(body.next, 0);
             if (!body.more) {
                 atEnd.run();
-            } else if (advances(batch, state.getOwner(), after, next)) {
+            } else if (next.equals(after)) {
+                failAsStuck(batch, state.getOwner(), after);
+            } else {
                 orders(batch, state, next, atEnd);
             }
         });
     }
 
-    private static boolean advances(Batch batch, int owner, Cursor from, Cursor to) {
-        if (from.equals(to)) {
-            batch.fail("a list of " + Names.subject(owner) + " has more after cursor " + to.text()
-                    + " but does not go on");
-        }
-        return !from.equals(to);
+    private static void failAsStuck(Batch batch, int owner, Cursor at) {
+        batch.fail("a list of " + Names.subject(owner) + " has more after cursor " + at.text() + " but does not go on");
     }
 }

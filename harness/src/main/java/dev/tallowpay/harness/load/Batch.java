@@ -57,6 +57,11 @@ final class Batch {
         new Chore(this, ask, then, () -> {}).fire();
     }
 
+    /** Like {@link #ask}, but a 400 is an answer too. */
+    void guess(Ask ask, Consumer<Body> then) {
+        new Chore(this, ask, then, () -> {}).taking(400).fire();
+    }
+
     void done() {
         running--;
         fill();

@@ -25,6 +25,7 @@ final class Chore extends Timers.Timer implements Exchange {
     private final Consumer<Body> whenAnswered;
     private final Runnable whenGivenUp;
     private long waitNanos = FIRST_WAIT_NANOS;
+    private int takenStatus = 402;
     private int gateway;
     private int failures;
     private @Nullable Runnable abandon;
@@ -36,6 +37,12 @@ final class Chore extends Timers.Timer implements Exchange {
         this.whenGivenUp = whenGivenUp;
         lane = batch.lane;
         gateway = lane.homeGateway(lane.random.nextDouble());
+    }
+
+    /** Names the one problem that is an answer and no failure, in place of a lack of funds. */
+    Chore taking(int status) {
+        takenStatus = status;
+        return this;
     }
 
     @Override
@@ -71,7 +78,7 @@ final class Chore extends Timers.Timer implements Exchange {
         Body body = new Body(answer.body(), ask, lane.asks);
         if (answer.saysComeBack()) {
             again(answer.status() + " " + body.problem);
-        } else if (body.problem.isEmpty() || answer.status() == 402) {
+        } else if (body.problem.isEmpty() || answer.status() == takenStatus) {
             batch.answered(failures > 0);
             whenAnswered.accept(body);
         } else {

@@ -3,9 +3,9 @@
 opening_credit: 100_000_000
 tls: false
 gateway: {nodes_per_core: 0.25, heap_mib: 1024, turn_pause: 1ms}
-pricing: {nodes_per_core: 0.125, heap_mib: 1024, turn_pause: 1ms}
+pricing: {nodes_per_core: 0.125, heap_mib: 1024}
 ledger: {nodes_per_core: 0.125, heap_mib: 1024, turn_pause: 1ms}
-store: {nodes_per_core: 0.375, heap_mib: 1024, turn_pause: 1ms}
+store: {nodes_per_core: 0.375, heap_mib: 1024}
 base_port: 5000
 hosts:
   a: 192.0.2.1

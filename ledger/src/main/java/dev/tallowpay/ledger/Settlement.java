@@ -67,7 +67,6 @@ final class Settlement {
                 .register(node.metrics());
 
         int shards = node.roster().shards();
-        int lanes = node.roster().lanes();
         int ledgers = node.roster().tier(Tier.LEDGER).size();
         int self = node.self().index();
         loop = node.loop();
@@ -76,8 +75,7 @@ final class Settlement {
         Courier courier = new Courier(loop, store);
         // With one shard every credit is made at once, and there is no outbox.
         for (int shard = 0; shards > 1 && shard < shards; shard++) {
-            // The line starts where the shard's lane does: that ledger is warm, and its parcels share their writes.
-            int rank = Math.floorMod(self - shard % lanes * ledgers / lanes, ledgers);
+            int rank = Math.floorMod(self - node.roster().homeLedger(shard), ledgers);
             Relay relay = new Relay(loop, store, courier, shard, rank, delivered);
             if (rank < WATCHERS) {
                 duties.add(new Duty(relay, rank, BACKUP_TICKS, rank));

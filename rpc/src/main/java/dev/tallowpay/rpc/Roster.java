@@ -63,11 +63,20 @@ public final class Roster {
     }
 
     /** The most lanes that share the shards equally. Shard s runs down lane s modulo this. */
-    public int lanes() {
+    int lanes() {
         return IntStream.rangeClosed(1, MAX_LANES)
                 .filter(lanes -> shards() % lanes == 0)
                 .max()
                 .orElse(1);
+    }
+
+    /**
+     * The ledger at which a shard's own work, such as settlement, is best done. It heads the shard's lane, where it is
+     * warm and its calls share their writes. Where lanes are machines, the shards are dealt out to them instead.
+     */
+    public int homeLedger(int shard) {
+        int ledgers = tier(Tier.LEDGER).size();
+        return selfContained ? shard % ledgers : shard % lanes() * ledgers / lanes();
     }
 
     /**

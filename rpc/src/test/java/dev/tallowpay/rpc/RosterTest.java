@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,12 +27,27 @@ class RosterTest {
         assertThat(IntStream.range(0, 5).map(stores(5, 1)::preferredLeader)).containsExactly(0, 1, 2, 0, 1);
     }
 
-    private static Roster stores(int shards, int machines) {
-        return new Roster(IntStream.range(0, shards * Roster.REPLICAS)
-                .mapToObj(index -> new Peer(
-                        Tier.STORE,
-                        index,
-                        new InetSocketAddress(InetAddress.ofLiteral("192.0.2." + (1 + index % machines)), 1)))
+    @Test
+    void whereLanesAreMachinesEachSettlesForOneShard() {
+        Roster roster = new Roster(Stream.of(Tier.values())
+                .flatMap(tier -> dealt(tier, tier == Tier.STORE ? 30 : 60, 12))
                 .toList());
+
+        assertThat(IntStream.range(0, roster.shards())
+                        .mapToObj(shard -> roster.tier(Tier.LEDGER).get(roster.homeLedger(shard)))
+                        .map(Peer::machine))
+                .doesNotHaveDuplicates();
+    }
+
+    private static Roster stores(int shards, int machines) {
+        return new Roster(dealt(Tier.STORE, shards * Roster.REPLICAS, machines).toList());
+    }
+
+    private static Stream<Peer> dealt(Tier tier, int nodes, int machines) {
+        return IntStream.range(0, nodes)
+                .mapToObj(index -> new Peer(
+                        tier,
+                        index,
+                        new InetSocketAddress(InetAddress.ofLiteral("192.0.2." + (1 + index % machines)), 1)));
     }
 }

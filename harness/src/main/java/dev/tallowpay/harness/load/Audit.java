@@ -110,7 +110,10 @@ final class Audit {
 
     private void record(int owner, Body page) {
         if (!page.events.isEmpty()) {
-            lane.history.add(FeedPage.newBuilder().setOwner(owner).addAllEvents(page.events).build());
+            lane.history.add(FeedPage.newBuilder()
+                    .setOwner(owner)
+                    .addAllEvents(page.events)
+                    .build());
         }
         if (!Names.isShopper(owner)) {
             merchantEvents += page.events.size();

@@ -16,7 +16,7 @@ final class FeedReader {
 
     /** Where pages come from. */
     interface Pages {
-        /** @param guess whether the cursor may lie beyond the end, so that a problem is an answer like any other */
+        /** The cursor of a guess may lie beyond the end, so a problem is then an answer like any other. */
         void ask(Cursor after, boolean guess, Consumer<Body> then);
 
         /** The list has more after this cursor, and names the same one as the next. */
@@ -59,7 +59,9 @@ final class FeedReader {
     private void follow(List<Cursor> cursors, List<Body> bodies) {
         Cursor next = cursors.getFirst();
         int used = 0;
-        while (used < bodies.size() && cursors.get(used).equals(next) && bodies.get(used).problem.isEmpty()) {
+        while (used < bodies.size()
+                && cursors.get(used).equals(next)
+                && bodies.get(used).problem.isEmpty()) {
             Body page = bodies.get(used);
             onPage.accept(page);
             next = new Cursor(page.next, 0);

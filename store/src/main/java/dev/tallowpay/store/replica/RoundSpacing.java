@@ -4,6 +4,7 @@ import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.net.InetAddress;
+import java.util.List;
 
 /**
  * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced out. A lone
@@ -13,22 +14,28 @@ final class RoundSpacing {
     private static final long PER_REQUEST_NANOS = 1_000_000;
     private static final long MAX_FOR_REQUESTS_NANOS = 8_000_000;
 
+    /** The network takes much of a request's time, and each machine pays for only one of the syncs. */
+    private static final long MAX_ACROSS_MACHINES_NANOS = 3_000_000;
+
     /** Many shards with a few requests each would otherwise fill a machine with rounds. */
     private static final long SYNCS_PER_S_OF_A_MACHINE = 6_000;
 
     private final long leastNanos;
+    private final long maxForRequestsNanos;
 
     RoundSpacing(Roster roster, Peer self) {
         InetAddress own = self.address().getAddress();
-        long replicasHere = roster.tier(Tier.STORE).stream()
+        List<Peer> replicas = roster.tier(Tier.STORE);
+        long replicasHere = replicas.stream()
                 .map(replica -> replica.address().getAddress())
                 .filter(address -> address.equals(own) || address.isLoopbackAddress())
                 .count();
         leastNanos = replicasHere * 1_000_000_000 / SYNCS_PER_S_OF_A_MACHINE;
+        maxForRequestsNanos = replicasHere == replicas.size() ? MAX_FOR_REQUESTS_NANOS : MAX_ACROSS_MACHINES_NANOS;
     }
 
     /** The time from a round with this many requests to the next. */
     long nanosAfter(long requests) {
-        return Math.max(leastNanos, Math.min(MAX_FOR_REQUESTS_NANOS, requests * PER_REQUEST_NANOS));
+        return Math.max(leastNanos, Math.min(maxForRequestsNanos, requests * PER_REQUEST_NANOS));
     }
 }

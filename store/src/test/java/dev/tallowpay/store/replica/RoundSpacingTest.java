@@ -28,7 +28,12 @@ class RoundSpacingTest {
         RoundSpacing spacing = spacing(120, index -> "192.0.2." + index % 40);
 
         assertThat(spacing.nanosAfter(1)).isEqualTo(MILLI);
-        assertThat(spacing.nanosAfter(1_000)).isEqualTo(8 * MILLI);
+        assertThat(spacing.nanosAfter(1_000)).isEqualTo(3 * MILLI);
+    }
+
+    @Test
+    void aCrowdWaitsLongerWhereOneMachinePaysForAllSyncs() {
+        assertThat(spacing(6, _ -> "127.0.0.1").nanosAfter(1_000)).isEqualTo(8 * MILLI);
     }
 
     private static RoundSpacing spacing(int replicas, IntFunction<String> address) {

@@ -38,13 +38,14 @@ shut out a device on a slow link for good. So the client sends nothing on that c
 
 - **"Never end a hold by count while the link may be slow."** That cured the delay, and refused 3,797 requests of an honest rise where the test allows 400. The cause was the rate: at 300 a second its median is off by
   more than the 2.5% that the count allowed for. The allowance now grows as traffic thins.
-- **"Forty storms are enough."** They had two faults and 2,000 calls a second or more. Of 1,500 with up to three faults and 150 calls a second or more at each gateway, 19 failed, and 13 after the cure for a second silence.
+- **"Forty storms are enough."** They had two faults and 2,000 calls a second or more. Of 1,500 with up to three faults and 150 calls a second or more at each gateway, 19 failed. Eight still do.
 
 ## What is still open
 
 | Case | Simulated |
 |---|--:|
-| Of 12 gateways, some are silent during another fault. A hold sees only its row. | 6 of those 13, up to 1.26 |
-| Gateways crash within 15 s of a held link and a fault behind them. The old book had given its first seconds to callers who had gone, so the new process sees no ticket holders, and books on top of those who come later. | 7 of the 13, up to 1.25 at the gateways |
+| Of 12 gateways, some are silent during another fault. A hold sees only its row. | 6 of those 8, up to 1.26 |
+| Gateways crash within 15 s of a held link and a fault behind them. The old book had given its first seconds to callers who had gone, so the new process sees no ticket holders, and books on top of those who come later. | 1 of the 8, 1.225 at the gateways; 7 without the 2 s of caution |
+| A third fault, a delay, 4 s after a held link, with foreign clients | 1 of the 8, 1.208 |
 | A gateway with under 40 calls a second watches for no silence, and one with under 100 misses a delay of 200 ms. | 1.4 for a delay; a held link lets all through at once |
 | A delay that lasts over 20 s ends unwatched. | 1.31 |

@@ -54,3 +54,19 @@ few calls, and any hiccup overflowed it.
 With the machine full, gateways fell 50 to 200 ms behind. Their loops waited for a CPU a third of the time, so we tried inner tiers at niceness 19 (waits of 27 to 33 ms in each 100, against 33 to 42), a scheduling
 slice of 0.3 ms (42), both (29 to 31), and both with a core kept free (31). Refusal p99 was 89 to 196 ms in all of them, with no order. The collector's log had the answer: three young collections a second, of 30 ms on average and often 60 to 120.
 Each copied the calls in flight, so a deeper queue made longer pauses, and each call still held its parsed request. It now holds only its `Head`.
+
+## The short queue still caught bystanders
+
+The audit's honest checkouts were then 98.8% good beside one shopper at 21,700 a second: most of the refusals came in its first two seconds, and a few in every later one. A simulation with a hiccup in each second
+showed both. Swamping cuts the limit tenfold at a stroke, while the others still have a long queue's worth in flight. And a window that holds a hiccup measures almost no throughput, so the limit fell to a few calls.
+
+| The others' good share, with 120 ms hiccups | First 3 s | Later | The hog's goodput |
+|---|--:|--:|--:|
+| Before | 88.7% | 98.0% | |
+| Light callers may fill five limits beside a hog | 99.5% | 99.5% | 5,332 |
+| And no cut in the window after a deep one | 100% | 99.5% | 5,332 |
+| And instead, a cut counts on the last half second's throughput | 100% | 100% | 5,454; but one caller of a shared bottleneck was squeezed out |
+| **And instead, on half of that** | 99.5% | 100% | 5,453 |
+
+On four cores, where capacity at a p99 of 50 ms is half of what the machine can carry, `overload` also left the swamped state in one good half second and never entered it again: p99 497 ms. Only a
+moment that carries nearly all that is asked now ends it.

@@ -12,21 +12,45 @@ final class FairShare {
 
     private static final double GUARANTEED = 1.0 / 16;
 
+    /** Limits that light users may fill beside a hog: the limit was then cut for a queue that is not theirs. */
+    private static final double BESIDE_A_HOG = 5;
+
     /** Work in flight, by hash. A collision can only make a claimant look heavier than it is. */
     private final int[] held = new int[512];
 
+    private final RateMeter heavyAdmitted;
+    private final RateMeter lightAdmitted;
     private int lightInFlight;
+
+    FairShare(long now) {
+        heavyAdmitted = new RateMeter(now);
+        lightAdmitted = new RateMeter(now);
+    }
 
     boolean isHeavy(Claim claim, double limit) {
         return Math.max(heldBy(claim.caller()), heldBy(claim.tenant())) > GUARANTEED * limit;
     }
 
-    /** The work in flight that was not heavy when it was admitted. */
-    int lightInFlight() {
-        return lightInFlight;
+    /** Whether the work that was not heavy when it was admitted has filled its room. */
+    boolean lightIsFull(double limit, long now) {
+        return lightInFlight >= limit && (lightInFlight >= BESIDE_A_HOG * limit || !hogIsLetIn(now));
     }
 
-    void add(Claim claim, boolean heavy, int weight) {
+    /** Heavy users give way first, so while they get a quarter of the calls, light ones cannot be too many. */
+    private boolean hogIsLetIn(long now) {
+        return 3 * heavyAdmitted.perSecond(now) > lightAdmitted.perSecond(now);
+    }
+
+    void admit(Claim claim, boolean heavy, long now) {
+        (heavy ? heavyAdmitted : lightAdmitted).record(now);
+        add(claim, heavy, claim.weight());
+    }
+
+    void release(Claim claim, boolean heavy) {
+        add(claim, heavy, -claim.weight());
+    }
+
+    private void add(Claim claim, boolean heavy, int weight) {
         lightInFlight += heavy ? 0 : weight;
         held[slot(claim.caller())] += weight;
         if (claim.tenant() != claim.caller()) {

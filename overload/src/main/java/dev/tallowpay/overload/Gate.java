@@ -13,7 +13,7 @@ public final class Gate {
     private final Clock clock;
     private final ConcurrencyLimit limit;
     private final StallDetector stall;
-    private final FairShare fairShare = new FairShare();
+    private final FairShare fairShare;
     private int inFlight;
     private boolean inStall;
 
@@ -23,6 +23,7 @@ public final class Gate {
     public Gate(ConcurrencyLimit limit, Clock clock) {
         this.limit = limit;
         this.clock = clock;
+        this.fairShare = new FairShare(clock.nanos());
         this.stall = new StallDetector(clock);
     }
 
@@ -47,7 +48,7 @@ public final class Gate {
         }
         stall.sent(now);
         inFlight += claim.weight();
-        fairShare.add(claim, heavy, claim.weight());
+        fairShare.admit(claim, heavy, now);
         return new Permit(claim, heavy, now, epoch, inStall);
     }
 
@@ -67,7 +68,7 @@ public final class Gate {
         if (inStall) {
             return probe || stall.probeDue(now) ? null : Admission.Refusal.STALLED;
         }
-        return fairShare.lightInFlight() >= limit.current() ? Admission.Refusal.OVERLOADED : null;
+        return fairShare.lightIsFull(limit.current(), now) ? Admission.Refusal.OVERLOADED : null;
     }
 
     private Admission.Refusal refuseAsFull(long now) {
@@ -105,7 +106,7 @@ public final class Gate {
             return;
         }
         inFlight -= permit.claim.weight();
-        fairShare.add(permit.claim, permit.heavy, -permit.claim.weight());
+        fairShare.release(permit.claim, permit.heavy);
         if (queuedNanos >= 0) {
             stall.observeLatency(now - permit.startedAt);
             limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);

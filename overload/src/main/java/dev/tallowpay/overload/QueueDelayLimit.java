@@ -26,9 +26,13 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     /** Windows in a row without a refusal after which the queue must be proved standing again. */
     private static final int CALM = 10;
 
+    /** A window that holds a hiccup, or the draining after a cut, shows far less than is possible. So a cut counts on half the throughput of this long before. */
+    private static final double RECENT_NANOS = 0.5e9;
+
     private final double usualTargetNanos;
     private final @Nullable Swamping swamping;
     private double limit = CALM_LIMIT;
+    private double recentPerNano;
     private int windowsOverTarget;
     private int calmWindows = CALM;
 
@@ -75,6 +79,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         long elapsed = now - windowStart;
         // A window shorter than one round trip would react again before the last change had shown.
         if (samples >= WINDOW_SAMPLES && elapsed >= WINDOW_NANOS && elapsed >= latencySum / weights) {
+            recentPerNano += Math.min(0.5, elapsed / RECENT_NANOS) * (weights / elapsed - recentPerNano);
             double targetNanos =
                     usualTargetNanos * (swamping == null ? 1 : swamping.targetShare(now, samples, refused));
             adjust(targetNanos, weights / elapsed, Math.max(1, latencySum / weights), Math.max(0, queuedSum / weights));
@@ -87,9 +92,10 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         if (queued > targetNanos) {
             windowsOverTarget++;
             if (windowsOverTarget >= STANDING || calmWindows < CALM) {
+                double possiblePerNano = Math.max(throughputPerNano, recentPerNano / 2);
                 // Part of the limit stands empty while it is kept for light users, and must survive the cut.
                 double reserve = Math.max(1, Math.min(limit / (throughputPerNano * latency), 1 / FairShare.CONTENDED));
-                limit = Math.max(FLOOR, Math.min(limit, reserve * throughputPerNano * (service + targetNanos)));
+                limit = Math.max(FLOOR, Math.min(limit, reserve * possiblePerNano * (service + targetNanos)));
                 calmWindows = 0;
             }
             return;

@@ -17,6 +17,10 @@ public final class Swamping {
     private static final double EXCESS_TO_BEGIN = 1.7;
 
     private static final double EXCESS_TO_GO_ON = 1.3;
+
+    /** Traffic that has grown and fits ends it at once. A good moment in a lasting overload must not, as it might never begin again. */
+    private static final double EXCESS_OF_A_MOMENT = 1.1;
+
     private static final double LEAST_SHARE = 0.1;
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final double SMOOTHING_NANOS = 0.5e9;
@@ -93,7 +97,9 @@ public final class Swamping {
             setShare(share / 2, now);
         }
         boolean begins = askedPerNano > EXCESS_TO_BEGIN * bestPerNano && now - knownFrom >= 0;
-        swamped = (swamped || begins) && askedPerNano > EXCESS_TO_GO_ON * Math.max(bestPerNano, carriedPerNano);
+        swamped = (swamped || begins)
+                && askedPerNano > EXCESS_TO_GO_ON * bestPerNano
+                && askedPerNano > EXCESS_OF_A_MOMENT * carriedPerNano;
         windowStart = now;
         answeredInWindow = 0;
         refusedInWindow = 0;

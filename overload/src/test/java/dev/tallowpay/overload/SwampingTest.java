@@ -55,6 +55,32 @@ class SwampingTest {
         assertThat(checkouts.p99Millis(25, 29)).isLessThan(50);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05, 0.12})
+    void aHogThatSwampsAGateSparesTheOthersAtItsOnsetAndInHiccups(double hiccupSeconds) {
+        Backend backend = rig.backend(8000, 0.005);
+        IntStream.range(20, 60).forEach(second -> backend.freeze(second + 0.5, hiccupSeconds));
+        List<Gate> gate = gate(TARGET);
+        Traffic hog = rig.send(gate, backend, t -> t < 30 ? 1 : 22_000, new Claim(0x7a11_0000_0000_0001L, 0, 1));
+        Traffic others = rig.send(gate, backend, t -> 1600, Claim.ANONYMOUS);
+        rig.time.runUntil(63);
+
+        assertThat(others.goodShare(30, 33)).isGreaterThan(0.99);
+        assertThat(others.goodShare(33, 60)).isEqualTo(1);
+        assertThat(hog.goodPerSecond(33, 60)).isGreaterThan(0.99 * (8000 * (1 - hiccupSeconds) - 1600));
+    }
+
+    @Test
+    void oneGoodMomentDoesNotEndIt() {
+        double share = 1;
+        for (int tenth = 1; tenth <= 400; tenth++) {
+            int asked = tenth <= 300 ? 1000 : tenth <= 330 ? 1900 : 1700;
+            int answered = tenth > 340 && tenth <= 350 ? 1400 : 1000;
+            share = edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, asked - answered);
+        }
+        assertThat(share).isLessThan(1);
+    }
+
     @Test
     void callsThatNeverReachedALimitAreDemandToo() {
         double share = 1;

@@ -31,8 +31,9 @@ class Traffic:
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
         callers = CALLERS[load.callers]
-        # HTTP/2 costs a load process about twice as much, and so do a fault's TLS handshakes.
-        cost = 2 ** (callers.varied + cluster.tier("gateway")[0].url.startswith("https"))
+        # HTTP/2 costs a load process about twice as much, and a fault's TLS handshakes four times.
+        tls = cluster.tier("gateway")[0].url.startswith("https")
+        cost = 2**callers.varied * 4**tls
         count = -(-load.rate_per_s * cost // RATE_PER_WORKER)
         self._jobs = [
             Assignment(

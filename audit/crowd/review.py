@@ -36,11 +36,12 @@ class Review:
         self._least("overload", "good 1 s after", calm.after(1).share(Count.GOOD), 0.9, calm)
         self.probes.append(Probe("overload", "/livez and /readyz", "200", "another", green))
 
-    def search(self, capacity_per_s: float, best_per_s: float) -> None:
+    def search(self, before_per_s: float, after_per_s: float, best_per_s: float) -> None:
         """A search that a hiccup ended early would make the goodput's limit too easy."""
-        sound = capacity_per_s >= LEAST_OF_BEST * best_per_s
-        limit, got = f"at least {LEAST_OF_BEST * best_per_s:.0f}/s", f"{capacity_per_s:.0f}/s"
-        self.probes.append(Probe("overload", "the capacity found", limit, got, sound, starved=True))
+        sound = min(before_per_s, after_per_s) >= LEAST_OF_BEST * best_per_s
+        limit = f"at least {LEAST_OF_BEST * best_per_s:,.0f}/s"
+        got = f"capacity {before_per_s:,.0f}/s before and {after_per_s:,.0f}/s after"
+        self.probes.append(Probe("overload", "the searches", limit, got, sound, got, starved=True))
 
     def books(self, whole: Span, takings: int) -> None:
         """Every checkout is for 1."""

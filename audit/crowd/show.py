@@ -85,8 +85,8 @@ def _perform(flood: Flood, cluster: Cluster, clock: Clock, review: Review) -> Sp
     calm = flood.offer(4, {Stream.CHECKOUT: 0.3 * capacity})
     # The store's compactions share that one CPU, so capacity falls as it fills.
     later_capacity, later_best = _capacity_per_s(flood)
+    review.search(capacity, later_capacity, min(best, later_best))
     capacity = min(capacity, later_capacity)
-    review.search(capacity, min(best, later_best))
 
     def beside_checkouts(*streams: Stream) -> Span:
         crowd = dict.fromkeys(streams, 3 * best / len(streams))

@@ -1,13 +1,14 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Trickle;
 import java.time.Duration;
 
 /**
- * Decides how much a gateway answers of a backlog that built up while it stood still or was cut off. A refusal is promised
- * within 100 ms of when the gateway could have read the request; one that cannot have that was caught in flight, and ends
- * without an answer.
+ * Decides how much a gateway that is behind does for its backlog. A refusal is promised within 100 ms of when the gateway
+ * could have read the request. One that waited through a pause or a cut, and cannot have that, was caught in flight and
+ * ends without an answer.
  *
- * <p>Load alone never leads here: a busy loop asks at every read, so it is never silent for as long as a pause.
+ * <p>Load alone never leads to that: a busy loop asks at every read, so it is never silent for as long as a pause.
  */
 final class CatchUp {
     private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
@@ -18,13 +19,63 @@ final class CatchUp {
     /** A few late requests after a pause are no backlog, and are answered however slow the machine is. */
     private static final int LEAST_ASKS = 8;
 
+    /** A request that has waited this long for us shows that refusals are about to be later than promised. */
+    private static final long BEHIND_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** Enough to serve what a hiccup has held up. */
+    private static final int LATE_AT_ONCE = 2_000;
+
+    private static final int LATE_PER_S = 2_000;
+
+    /** A gateway that is cold, flooded or just out of time is slow: serving late requests would put it further behind. */
+    private static final int LATE_AT_ONCE_WHILE_SLOW = 200;
+
+    private static final int LATE_PER_S_WHILE_SLOW = 500;
+    private static final long BEHIND_WHILE_SLOW_NANOS = BEHIND_NANOS / 2;
+    private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long COLD_NANOS = Duration.ofSeconds(8).toNanos();
+
+    private final Trickle late;
+    private final Trickle lateWhileSlow;
+    private long slowUntil;
+    private long turn;
+    private int askedInTurn;
     private long askedAt;
     private long wokeAt;
     private int lateAsks;
 
     CatchUp(long now) {
+        this.late = new Trickle(LATE_PER_S, LATE_AT_ONCE, now);
+        this.lateWhileSlow = new Trickle(LATE_PER_S_WHILE_SLOW, LATE_AT_ONCE_WHILE_SLOW, now);
+        this.slowUntil = now + COLD_NANOS;
         this.askedAt = now;
         this.wokeAt = now - PAUSE_NANOS;
+    }
+
+    /** Whether a request may be authenticated, and served or booked. That costs many times what dismissing it does. */
+    boolean hasTimeFor(long arrivedAt, long previousPoll, long now) {
+        askedInTurn = previousPoll == turn ? askedInTurn + 1 : 1;
+        turn = previousPoll;
+        if (askedInTurn > LATE_AT_ONCE) {
+            staySlow(now);
+        }
+        long waited = now - arrivedAt;
+        boolean slow = now - slowUntil < 0;
+        if (waited <= (slow ? BEHIND_WHILE_SLOW_NANOS : BEHIND_NANOS)
+                || ((!slow || lateWhileSlow.tryTake(now)) && late.tryTake(now))) {
+            return true;
+        }
+        // The stricter rule must not keep itself in force.
+        if (waited > BEHIND_NANOS) {
+            staySlow(now);
+        }
+        return false;
+    }
+
+    private void staySlow(long now) {
+        if (slowUntil - now < SLOW_NANOS) {
+            slowUntil = now + SLOW_NANOS;
+        }
     }
 
     /** See {@link Edge#abandons} and {@link dev.tallowpay.rpc.Loop#previousPoll}. */
@@ -34,6 +85,9 @@ final class CatchUp {
             lateAsks = 0;
         }
         askedAt = now;
+        if (wasCutOff) {
+            staySlow(now);
+        }
         if (wokeAt - waitingSince > PAUSE_NANOS) {
             return now - wokeAt > ANSWERING_NANOS && ++lateAsks > LEAST_ASKS;
         }

@@ -7,7 +7,6 @@ import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;
-import dev.tallowpay.overload.Trickle;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
@@ -35,16 +34,8 @@ public final class CoordinatedEdge implements Edge {
 
     private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
 
-    /** A request that has waited this long for us shows that refusals are about to be later than promised. */
-    private static final long BEHIND_NANOS = Duration.ofMillis(50).toNanos();
-
     /** Older requests are left from a pause or a cut, and say nothing of the demand now. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** Booking costs three times what dismissing does. These hold it to about 12 ms of a backlog, and 1% of a core. */
-    private static final int LATE_BOOKINGS_AT_ONCE = 2_000;
-
-    private static final int LATE_BOOKINGS_PER_S = 2_000;
 
     private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
     private static final int LINES_PER_WEIGHT = 16;
@@ -58,7 +49,6 @@ public final class CoordinatedEdge implements Edge {
     private final Reception reception;
     private final StaleWorkFilter staleWork;
     private final CatchUp catchUp;
-    private final Trickle lateBookings;
     private boolean dismissingBacklog;
     private long dismissedArrivedAt;
 
@@ -79,7 +69,6 @@ public final class CoordinatedEdge implements Edge {
                 gateways);
         staleWork = new StaleWorkFilter(loop);
         catchUp = new CatchUp(loop.nanos());
-        lateBookings = new Trickle(LATE_BOOKINGS_PER_S, LATE_BOOKINGS_AT_ONCE, loop.nanos());
     }
 
     @Override
@@ -92,7 +81,7 @@ public final class CoordinatedEdge implements Edge {
     public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
         long now = loop.nanos();
         boolean dismissed =
-                deadline.expiredAt(now - GRACE_NANOS) || (now - arrivedAt > BEHIND_NANOS && !lateBookings.tryTake(now));
+                deadline.expiredAt(now - GRACE_NANOS) || !catchUp.hasTimeFor(arrivedAt, loop.previousPoll(), now);
         if (dismissed) {
             dismissingBacklog = now - arrivedAt > BACKLOG_NANOS;
             dismissedArrivedAt = arrivedAt;

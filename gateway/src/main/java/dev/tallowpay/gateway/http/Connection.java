@@ -23,6 +23,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Input that has waited this long may have filled the receive window. */
     static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** After such a wait this turn may be a long one too, so answers do not wait for its end. */
+    private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private final Connections all;
     private final Channel channel;
     private final InputAge age;
@@ -86,8 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         reading = false;
         context.fireChannelReadComplete();
-        if (overdue()) {
-            // This turn may be a long one, with a backlog and the accept queue still to clear.
+        if (readAt - age.arrivedAt() > BEHIND_NANOS) {
             flush();
         }
         all.enforceHeldLimit();
@@ -130,7 +132,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean abandons() {
-        return all.handler().abandons(age.waitingSince(), age.pinnedByCut());
+        return all.handler().abandons(age.waitingSince(), age.behindCut());
     }
 
     LinkWatch.Delivery delivery() {
@@ -138,10 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return LinkWatch.Delivery.ACKNOWLEDGED;
         }
         EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
-        if (tcp.retransmits() > 0) {
-            return LinkWatch.Delivery.RETRANSMITTING;
-        }
-        return tcp.unacked() > 0 ? LinkWatch.Delivery.IN_FLIGHT : LinkWatch.Delivery.ACKNOWLEDGED;
+        return LinkWatch.Delivery.of(tcp.unacked(), tcp.retransmits(), tcp.probes());
     }
 
     /** Pushes back on a caller who sends faster than it is served, or does not read. */
@@ -151,6 +150,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (on) {
                 age.leaveUnread(now());
             }
+        }
+    }
+
+    /** Lets fresh requests on other connections go ahead of what is left of this one's backlog. */
+    void giveWay() {
+        if (lastBufferFull && age.pinned() && channel.config().isAutoRead()) {
+            setReading(false);
+            all.backlogs().add(() -> setReading(true));
         }
     }
 

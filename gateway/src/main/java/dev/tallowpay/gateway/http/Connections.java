@@ -30,6 +30,9 @@ final class Connections {
         TOO_MUCH_HELD
     }
 
+    /** A megabyte at most, which takes a few milliseconds to pass over. */
+    static final int BACKLOGS_PER_TURN = 4;
+
     private static final int SWEEPS_PER_SLOW_LIMIT = 10;
     private static final int EVICTION_CANDIDATES = 64;
 
@@ -37,6 +40,7 @@ final class Connections {
     private final HttpLimits limits;
     private final RequestHandler handler;
     private final Horizon horizon;
+    private final Rationed backlogs;
     private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
     private final Gauge openGauge;
@@ -59,6 +63,7 @@ final class Connections {
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
+        this.backlogs = Rationed.inOrder(loop, BACKLOGS_PER_TURN);
         this.openGauge = Gauge.builder()
                 .name("tallowpay_http_connections")
                 .help("Open connections from callers.")
@@ -212,6 +217,11 @@ final class Connections {
 
     HeaderEncoder headerEncoder() {
         return headerEncoder;
+    }
+
+    /** Connections with a deep backlog, of which each turn reads a few. */
+    Rationed backlogs() {
+        return backlogs;
     }
 
     Horizon horizon() {

@@ -110,6 +110,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
                 input.decode(this);
                 dismissed = null;
                 output().sendWhatNowFits();
+                connection.giveWay();
             } catch (Http2Exception broken) {
                 failed = true;
                 Frames.goAway(output().frames(), lastStreamId, broken.error());

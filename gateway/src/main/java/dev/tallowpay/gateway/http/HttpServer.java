@@ -37,7 +37,10 @@ public final class HttpServer {
     private static final AttributeKey<Long> CONNECTED_AFTER = AttributeKey.valueOf(HttpServer.class, "connectedAfter");
 
     private final Loop loop;
-    private final Newcomers newcomers;
+
+    /** Connections that gathered during a pause, or need a handshake. The newest are the likeliest to be waiting still. */
+    private final Rationed newcomers;
+
     private final Connections connections;
     private final @Nullable SslContext tls;
     private @Nullable Channel listener;
@@ -49,7 +52,7 @@ public final class HttpServer {
             RequestHandler handler,
             PrometheusRegistry metrics) {
         this.loop = loop;
-        this.newcomers = new Newcomers(loop, tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
+        this.newcomers = Rationed.newestFirst(loop, tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
         this.tls = tls;
         this.connections = new Connections(loop, limits, handler, metrics);
     }

@@ -9,7 +9,7 @@ final class InputAge {
     private boolean leftUnread;
     private long leftAt;
     private boolean pinned;
-    private boolean byCut;
+    private boolean behindCut;
     private long pinnedAt;
 
     /** Input may have waited with the connection in the accept queue, where no poll sees it. */
@@ -25,6 +25,7 @@ final class InputAge {
         if (seenEmpty && horizon - heldBackNanos - arrivedAt > 0) {
             arrivedAt = horizon - heldBackNanos;
         }
+        behindCut &= pinned || !seenEmpty;
         leftUnread = false;
     }
 
@@ -46,13 +47,12 @@ final class InputAge {
     /** The same, for input that the network held up. */
     void pinAtCut(long cutAt) {
         pin(cutAt);
-        byCut = true;
+        behindCut = true;
     }
 
     /** All further input is known to have been sent after {@code sentAfter}. */
     void unpin(long sentAfter) {
         pinned = false;
-        byCut = false;
         if (sentAfter - arrivedAt > 0) {
             arrivedAt = sentAfter;
         }
@@ -62,13 +62,14 @@ final class InputAge {
         return pinned;
     }
 
-    boolean pinnedByCut() {
-        return byCut;
+    /** Whether the input was held up by a cut, or has queued behind such input. */
+    boolean behindCut() {
+        return behindCut;
     }
 
     /** Since when the input may have waited for this process, as opposed to the link. */
     long waitingSince() {
-        return byCut ? arrivedAt : arrivedAt();
+        return behindCut ? arrivedAt : arrivedAt();
     }
 
     long arrivedAt() {

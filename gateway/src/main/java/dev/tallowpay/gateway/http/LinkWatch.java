@@ -17,7 +17,15 @@ final class LinkWatch {
     enum Delivery {
         ACKNOWLEDGED,
         IN_FLIGHT,
-        RETRANSMITTING
+        RETRANSMITTING;
+
+        /** What cannot even leave this machine is never in flight. The kernel counts its tries as probes. */
+        static Delivery of(long unacknowledged, int retransmits, int probes) {
+            if (retransmits > 0 || probes > 0) {
+                return RETRANSMITTING;
+            }
+            return unacknowledged > 0 ? IN_FLIGHT : ACKNOWLEDGED;
+        }
     }
 
     static final Duration PERIOD = Duration.ofMillis(250);

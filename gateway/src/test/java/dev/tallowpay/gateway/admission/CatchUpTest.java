@@ -35,6 +35,52 @@ class CatchUpTest {
     }
 
     @Test
+    void aColdGatewayHasTimeForFewLateRequests() {
+        assertThat(served(1_000, 1_000, 1_025)).isEqualTo(1_000);
+        assertThat(served(1_000, 2_000, 2_030)).isEqualTo(200);
+    }
+
+    @Test
+    void aWarmOneServesWhatAHiccupHeldUpButNotIfItStaysBehind() {
+        assertThat(served(2_000, 20_000, 20_100)).isEqualTo(2_000);
+
+        long inTenSeconds = LongStream.range(200, 300)
+                .map(i -> served(1_000, 100 * i + 1, 100 * i + 100))
+                .sum();
+        assertThat(inTenSeconds).isBetween(4_500L, 5_500L);
+
+        assertThat(served(1_000, 32_000, 32_100)).isEqualTo(1_000);
+    }
+
+    @Test
+    void aFloodInOneTurnIsDismissedBeforeItIsLate() {
+        assertThat(served(10_000, 20_000, 20_030)).isEqualTo(2_200);
+    }
+
+    @Test
+    void soAreRequestsThatWaitBesideTheBacklogOfACut() {
+        catchUp.abandons(16_000 * MILLI, true, 20_000 * MILLI, 20_000 * MILLI);
+
+        assertThat(served(1_000, 20_000, 20_030)).isEqualTo(200);
+    }
+
+    @Test
+    void aCrowdedMachineDoesNotKeepTheStricterRuleInForce() {
+        served(10_000, 20_000, 20_040);
+
+        assertThat(served(1_500, 20_040, 20_080)).isLessThan(100);
+        LongStream.range(2, 6).forEach(i -> served(1_500, 20_000 + 40 * i, 20_040 + 40 * i));
+        assertThat(served(1_500, 20_240, 20_280)).isEqualTo(1_500);
+    }
+
+    /** Of so many requests, which one turn reads. */
+    private long served(int requests, long polledMs, long nowMs) {
+        return LongStream.range(0, requests)
+                .filter(_ -> catchUp.hasTimeFor(polledMs * MILLI, polledMs * MILLI, nowMs * MILLI))
+                .count();
+    }
+
+    @Test
     void aLoopThatIsOnlyBusyAbandonsNothingHoweverFarBehindItFalls() {
         assertThat(answered(0, 0, 1, 5_000)).isEqualTo(4_999);
     }

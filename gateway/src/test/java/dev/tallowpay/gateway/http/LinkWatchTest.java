@@ -43,6 +43,16 @@ class LinkWatchTest {
     }
 
     @Test
+    void aPingThatCannotLeaveTheMachineShowsACutToo() {
+        request();
+        request();
+        delivery = Delivery.of(0, 0, 1);
+        pass(16);
+
+        assertThat(request()).isPresent();
+    }
+
+    @Test
     void aCallerWhoMerelyPausesCostsOnePing() {
         request();
         request();

@@ -12,13 +12,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class NewcomersTest {
+class RationedTest {
     @Test
     void takesUpAFewInEachTurnTheNewestFirst() throws Exception {
         Map<Long, List<Integer>> byTurn = new LinkedHashMap<>();
         CountDownLatch takenUp = new CountDownLatch(7);
         try (TestGateway gateway = new TestGateway(new HeldEdge())) {
-            Newcomers newcomers = new Newcomers(gateway.loop(), 3);
+            Rationed newcomers = Rationed.newestFirst(gateway.loop(), 3);
             gateway.loop().execute(() -> {
                 for (int i = 0; i < 7; i++) {
                     int number = i;

@@ -2,28 +2,34 @@ package dev.tallowpay.gateway.http;
 
 import dev.tallowpay.rpc.Loop;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Queue;
 
-/**
- * New connections that would hold up the loop if all were set up at once: those that gathered during a pause, and all that
- * need a TLS handshake. They are taken up the newest first, since those callers are the likeliest to be waiting still, and
- * a few in each turn, so that other input is read in between.
- */
-final class Newcomers {
+/** Work that would hold up the loop if it were all done at once. A little is taken up in each turn, between other input. */
+final class Rationed {
     private final Loop loop;
     private final int perTurn;
-    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private final Queue<Runnable> waiting;
 
-    Newcomers(Loop loop, int perTurn) {
-        this.perTurn = perTurn;
+    private Rationed(Loop loop, int perTurn, Queue<Runnable> waiting) {
         this.loop = loop;
+        this.perTurn = perTurn;
+        this.waiting = waiting;
+    }
+
+    static Rationed inOrder(Loop loop, int perTurn) {
+        return new Rationed(loop, perTurn, new ArrayDeque<>());
+    }
+
+    static Rationed newestFirst(Loop loop, int perTurn) {
+        return new Rationed(loop, perTurn, Collections.asLifoQueue(new ArrayDeque<>()));
     }
 
     void add(Runnable takeUp) {
         if (waiting.isEmpty()) {
             loop.atEndOfTurn(this::takeUpSome);
         }
-        waiting.push(takeUp);
+        waiting.add(takeUp);
     }
 
     int size() {
@@ -44,7 +50,7 @@ final class Newcomers {
 
     private void takeUp(int most) {
         for (int i = 0; i < most && !waiting.isEmpty(); i++) {
-            waiting.pop().run();
+            waiting.remove().run();
         }
     }
 }

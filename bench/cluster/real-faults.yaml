@@ -1,5 +1,7 @@
 # Faults that you inflict on real machines, at these times after --start-at. See docs/performance-cluster.md.
 duration: 285s
+# Nearly empty accounts are declined; the thresholds below judge the time before the faults.
+expects_refusals: true
 market: {merchants: 5_000, products_per_merchant: 20, nearly_empty_share: 0.02}
 populations:
   shoppers: {devices: 200_000, patience: 20s}
@@ -15,3 +17,6 @@ faults:
   - {id: unskew, kind: clock_step, external: true, target: {tier: store}, at: 150s, for: 3s}
   - {id: destroy, kind: empty_disk, external: true, target: {tier: store, zone: 2}, at: 168s, for: 5s}
   - {id: lean-on-new, kind: drop, external: true, target: {tier: store, zone: 0}, at: 258s, for: 10s}
+thresholds:
+  - {metric: good_share, stream: checkouts, to: 9s, min: 0.99}
+  - {metric: applied_share, stream: checkouts, to: 9s, min: 0.97}

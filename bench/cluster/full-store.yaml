@@ -1,5 +1,5 @@
-# For `capacity --mix`: 100 million checkouts are stored first. With 6 million it is the store to compare with.
-market: {merchants: 5_000, past_checkouts: 100_000_000}
+# For `capacity --mix`, on folders that `bench/state fill` made, and on empty ones to compare with.
+market: {merchants: 5_000}
 populations:
   shoppers: {devices: 400_000}
 streams:

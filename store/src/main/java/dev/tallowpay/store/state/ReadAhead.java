@@ -20,7 +20,7 @@ final class ReadAhead {
     private static final long LIMIT_BYTES = 1L << 30;
 
     /** A table file ends with its filters and indexes, which are a smaller share of it than this. */
-    private static final double SEARCHED_SHARE = 1.0 / 40;
+    private static final double SEARCHED_SHARE = 1.0 / 32;
 
     private final ByteBuffer sink = ByteBuffer.allocate(1 << 20);
 

@@ -24,9 +24,12 @@ final class Tuning implements AutoCloseable {
     /** No tier of merges drops more than is flushed, and a store seldom has more tiers than this at work. */
     private static final int DELETION_PACE = 4;
 
+    /** A search asks some twenty files, and each that wrongly says yes can hold up the shard for a disk read. */
+    private static final int FILTER_BITS_PER_KEY = 16;
+
     private final Cache cache;
     private final SstFileManager deletions;
-    private final BloomFilter filter = new BloomFilter(10);
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final RateLimiter mergePace = new RateLimiter(Merger.SLOWEST_BYTES_PER_SECOND, PACE_STEP_MICROS);
     private final Options options;
 

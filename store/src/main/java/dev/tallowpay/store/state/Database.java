@@ -71,6 +71,10 @@ final class Database implements AutoCloseable {
         return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.key()));
     }
 
+    boolean scanValues(byte[] prefix, Predicate<byte[]> visitor) {
+        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.value()));
+    }
+
     private boolean walk(byte[] from, byte[] until, boolean cached, Predicate<RocksIterator> visitor) {
         try (Slice bound = new Slice(until);
                 ReadOptions options =

@@ -23,15 +23,17 @@ final class OnceKeys {
 
     private final Table table;
     private final ShardKeyFilter filter;
+    private final KeyHashes hashes;
     private final Feed expiries;
     private final StateMetrics metrics;
 
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Table table, ShardKeyFilter filter, ShardFeeds feeds, StateMetrics metrics) {
+    OnceKeys(Table table, ShardKeyFilter filter, KeyHashes hashes, ShardFeeds feeds, StateMetrics metrics) {
         this.metrics = metrics;
         this.filter = filter;
+        this.hashes = hashes;
         this.table = table;
         this.expiries = feeds.open(StorageKeys.EXPIRIES);
     }
@@ -102,7 +104,7 @@ final class OnceKeys {
 
     private @Nullable KeyRecord find(Owner owner, String key) {
         byte[] storageKey = StorageKeys.onceKey(owner.key(), key);
-        if (!owner.mayHaveKey(storageKey) || !filter.mayContain(storageKey)) {
+        if (!owner.mayHaveKey(storageKey) || !filter.mayContain(StorageKeys.shortHash(storageKey))) {
             return null;
         }
         byte[] stored = table.get(storageKey);
@@ -115,7 +117,9 @@ final class OnceKeys {
 
     private void store(Owner owner, byte[] key, ByteString fingerprint, Decision decision) {
         owner.noteKey(key);
-        filter.add(key);
+        int hash = StorageKeys.shortHash(key);
+        filter.add(hash);
+        hashes.add(hash);
         table.put(
                 key,
                 KeyRecord.newBuilder()

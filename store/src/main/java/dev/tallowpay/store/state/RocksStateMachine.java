@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.state.records.ShardRecord;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -21,11 +22,11 @@ public final class RocksStateMachine implements StateMachine {
     private static final Duration REOPEN_EVERY = Duration.ofMillis(500);
 
     /** Everything that a restore replaces. */
-    private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyScan keyScan)
+    private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyLoader keyLoader)
             implements AutoCloseable {
         @Override
         public void close() {
-            keyScan.close();
+            keyLoader.close();
             flusher.close();
             memory.close();
             database.close();
@@ -35,17 +36,15 @@ public final class RocksStateMachine implements StateMachine {
     private final StateFolder folder;
     private final ShardId id;
     private final MemoryBudget budget;
-    private final Duration scanDelay;
     private final StateMetrics metrics;
     private Opened opened;
     private long appliedAtNanos = System.nanoTime();
     private boolean closed;
 
-    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, Duration scanDelay, PrometheusRegistry registry)
+    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, PrometheusRegistry registry)
             throws IOException {
         this.folder = new StateFolder(root);
         this.budget = budget;
-        this.scanDelay = scanDelay;
         this.id = id;
         this.metrics = new StateMetrics(registry);
         this.opened = openAt(folder.settle());
@@ -60,7 +59,7 @@ public final class RocksStateMachine implements StateMachine {
             throws IOException {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
         return new RocksStateMachine(
-                folder, new ShardId(shard, new Placement(shards)), memory, KeyScan.DELAY, registry);
+                folder, new ShardId(shard, new Placement(shards)), memory, registry);
     }
 
     @Override
@@ -175,13 +174,15 @@ public final class RocksStateMachine implements StateMachine {
             Table table = new Table(database, budget.bufferBytes(), memory);
             HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
             ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
-            Shard shard = new Shard(id, table, heads, keyFilter, Format.check(table, id), metrics);
+            ShardRecord stored = Format.check(table, id);
+KeyHashes keyHashes = new KeyHashes(table, stored);
+Shard shard = new Shard(id, table, heads, keyFilter, keyHashes, stored, metrics);
             return new Opened(
                     database,
                     memory,
                     shard,
                     new Flusher(database, table, shard),
-                    new KeyScan(database, keyFilter, scanDelay));
+                    new KeyLoader(database, keyHashes, keyFilter));
         } catch (IOException | StorageException e) {
             memory.close();
             database.close();

@@ -17,6 +17,7 @@ final class Shard {
     private final RequestChecks checks;
     private final ShardFeeds feeds;
     private final Owners owners;
+    private final KeyHashes keyHashes;
     private final OnceKeys keys;
     private final PublishedChanges published;
     private final Outbox outbox;
@@ -27,7 +28,7 @@ final class Shard {
             ShardId id,
             Table table,
             HeadCache heads,
-            ShardKeyFilter keyFilter,
+            ShardKeyFilter keyFilter, KeyHashes keyHashes,
             ShardRecord stored,
             StateMetrics metrics) {
         this.table = table;
@@ -35,7 +36,8 @@ final class Shard {
         this.checks = new RequestChecks(id);
         this.feeds = new ShardFeeds(table);
         this.owners = new Owners(table, heads);
-        this.keys = new OnceKeys(table, keyFilter, feeds, metrics);
+        this.keyHashes = keyHashes;
+        this.keys = new OnceKeys(table, keyFilter, keyHashes, feeds, metrics);
         this.published = new PublishedChanges(feeds);
         this.outbox = new Outbox(id, feeds);
         Mutations mutations = new Mutations(owners, published);
@@ -62,6 +64,7 @@ final class Shard {
         }
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
         owners.saveIfMany();
+        keyHashes.takeSupplied();
         transactions.beginEntry();
         keys.forgetDue(logTimeMillis);
     }
@@ -123,6 +126,7 @@ final class Shard {
     void save() {
         owners.save();
         feeds.save();
+        keyHashes.save(record);
         record.clearDeliveredThrough().addAllDeliveredThrough(inbox.deliveredThrough());
         table.put(StorageKeys.SHARD, record.build().toByteArray());
     }

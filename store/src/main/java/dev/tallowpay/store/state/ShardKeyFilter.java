@@ -5,14 +5,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.concurrent.Semaphore;
 
 /**
  * A Bloom filter of all the shard's once-keys, for owners whose own {@link KeyFilter} has filled. It answers with one
- * read of memory, where a search of the history takes as long as all the rest of a checkout.
+ * read of memory, where a search of the history takes several times as long as all the rest of a checkout.
  *
- * <p>It is never stored. The applying thread adds every key that it settles, and a {@link KeyScan} adds those of
- * earlier runs, slot by slot. Until a slot has been scanned, any of its keys may be there.
+ * <p>The applying thread adds every key that it settles, and a {@link KeyLoader} adds those that were stored before
+ * this start. Until it has finished, any key may be there. Keys are given by their {@link StorageKeys#shortHash}.
  */
 final class ShardKeyFilter {
     private static final VarHandle WORD = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -22,37 +21,41 @@ final class ShardKeyFilter {
     /** All of a key's bits are in one word. */
     private final ByteBuffer words;
 
-    private final Semaphore unanswered = new Semaphore(0);
-    private volatile int scannedSlots;
+    private volatile boolean loaded;
 
     ShardKeyFilter(int bytes, Arena memory) {
         words = memory.allocate(bytes, Long.BYTES).asByteBuffer();
     }
 
+    /** With a key for each bit, nine new keys in ten pass. */
+    boolean isUsefulWith(long keys) {
+        return keys < (long) words.capacity() * Byte.SIZE;
+    }
+
     /** Any thread may call it. */
-    void add(byte[] key) {
-        long hash = StorageKeys.hash(key);
+    void add(int key) {
+        long hash = StorageKeys.spread(key);
         long _ = (long) WORD.getAndBitwiseOr(words, wordAt(hash), bits(hash));
     }
 
-    boolean mayContain(byte[] key) {
-        if (StorageKeys.slot(key) >= scannedSlots) {
-            unanswered.release();
-            return true;
+    void addAll(int[] keys) {
+        // Plain reads miss the processor's cache side by side, where atomic writes would miss it one after another.
+        for (int key : keys) {
+            long _ = (long) WORD.getOpaque(words, wordAt(StorageKeys.spread(key)));
         }
-        long hash = StorageKeys.hash(key);
-        return (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
+        for (int key : keys) {
+            add(key);
+        }
     }
 
-    /** Blocks until this many more keys have been asked about in slots that are not yet scanned. */
-    void awaitUnanswered(int keys) throws InterruptedException {
-        unanswered.drainPermits();
-        unanswered.acquire(keys);
+    boolean mayContain(int key) {
+        long hash = StorageKeys.spread(key);
+        return !loaded || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
     }
 
-    /** Call once every stored key of the slots below this one has been added. */
-    void scannedUntil(int slot) {
-        scannedSlots = slot;
+    /** Call once every key that was stored before this start has been added. */
+    void markLoaded() {
+        loaded = true;
     }
 
     private int wordAt(long hash) {

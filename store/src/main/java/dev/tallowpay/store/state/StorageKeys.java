@@ -24,6 +24,7 @@ final class StorageKeys {
     static final byte[] SHARD = ofShard('s', 0);
     static final byte[] CHANGES = ofShard('c', 0);
     static final byte[] EXPIRIES = ofShard('x', 0);
+    static final byte[] KEY_HASHES = ofShard('k', 0);
 
     private StorageKeys() {}
 
@@ -89,9 +90,17 @@ final class StorageKeys {
 
     /** Stored key filters depend on this, so it is part of the format. */
     static long hash(byte[] key) {
+        return spread(shortHash(key));
+    }
+
+    static int shortHash(byte[] key) {
         CRC32C checksum = new CRC32C();
         checksum.update(key);
-        long spread = checksum.getValue() * 0xD6E8FEB86659FD93L;
+        return (int) checksum.getValue();
+    }
+
+    static long spread(int shortHash) {
+        long spread = Integer.toUnsignedLong(shortHash) * 0xD6E8FEB86659FD93L;
         return spread ^ (spread >>> Integer.SIZE);
     }
 

@@ -3,7 +3,7 @@ package dev.tallowpay.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,35 +100,34 @@ class DatabaseTest {
     }
 
     @Test
-    void theKeyFilterNeverDeniesAStoredKeyAndAfterTheScanDeniesNearlyAllOthers() throws Exception {
+    void theKeyFilterNeverDeniesAStoredKeyAndOnceLoadedDeniesNearlyAllOthers() throws IOException {
         List<byte[]> stored = keys("old", 2_000);
         List<byte[]> fresh = keys("new", 2_000);
         ShardKeyFilter filter = new ShardKeyFilter(4096, Arena.ofAuto());
-        byte[] inLastSlot = StorageKeys.onceKeysOf(Placement.SLOTS - 1);
+        Predicate<byte[]> passes = key -> filter.mayContain(StorageKeys.shortHash(key));
         try (Database database = Database.open(folder, Replica.ROOMY)) {
             for (List<byte[]> half : List.of(stored.subList(0, 1_000), stored.subList(1_000, 2_000))) {
                 half.forEach(key -> writes.put(key, new byte[1]));
                 flush(database);
             }
-            try (var _ = new KeyScan(database, filter, Duration.ZERO)) {
-                // Asking is also what makes the scan go on.
+            KeyHashes none = new KeyHashes(
+                    new Table(database, 1 << 20, Arena.ofAuto()),
+                    ShardRecord.newBuilder().setAppliedIndex(2).build());
+            try (var _ = new KeyLoader(database, none, filter)) {
                 await().pollInterval(Duration.ofNanos(1_000))
                         .pollInSameThread()
                         .atMost(Duration.ofMinutes(1))
                         .until(() -> {
-                            assertThat(stored.stream().allMatch(filter::mayContain))
-                                    .isTrue();
-                            return Stream.generate(() -> inLastSlot)
-                                    .limit(1_000)
-                                    .anyMatch(key -> !filter.mayContain(key));
+                            assertThat(stored.stream().allMatch(passes)).isTrue();
+                            return !fresh.stream().allMatch(passes);
                         });
             }
         }
 
-        assertThat(stored).allMatch(filter::mayContain);
-        assertThat(fresh.stream().filter(filter::mayContain).count()).isLessThan(40);
-        fresh.forEach(filter::add);
-        assertThat(fresh).allMatch(filter::mayContain);
+        assertThat(stored).allMatch(passes);
+        assertThat(fresh.stream().filter(passes).count()).isLessThan(40);
+        fresh.forEach(key -> filter.add(StorageKeys.shortHash(key)));
+        assertThat(fresh).allMatch(passes);
     }
 
     private static void assertHolds(Database database, List<byte[]> keys, byte[][] values) {

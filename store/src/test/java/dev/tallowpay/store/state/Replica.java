@@ -16,7 +16,6 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 
 /** A state machine under test, spoken to in messages, with a log time that the test moves. */
@@ -106,7 +105,7 @@ final class Replica implements AutoCloseable {
 
     private StateMachine open() throws IOException {
         metrics = new PrometheusRegistry();
-        return new RocksStateMachine(folder, id, memory, Duration.ZERO, metrics);
+        return new RocksStateMachine(folder, id, memory, metrics);
     }
 
     static StoreResponse response(byte[] answer) {

@@ -11,7 +11,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,10 +40,12 @@ class StoredKeysTest {
         RESTART,
         KILL,
         OLDER_SNAPSHOT,
-        NEWER_SNAPSHOT
+        NEWER_SNAPSHOT,
+        OLD_RELEASE,
+        OLD_RELEASE_AND_KILL
     }
 
-    @Property(tries = 4, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 3, seed = "1", shrinking = ShrinkingMode.OFF)
     void everyStoredKeyIsFoundBeforeDuringAndAfterTheFilterIsRebuilt(@ForAll long seed) throws Exception {
         Random random = new Random(seed);
         List<Event> events = new ArrayList<>(List.of(Event.values()));
@@ -56,6 +60,14 @@ class StoredKeysTest {
                     case KILL -> {
                         replica.close();
                         growElsewhereAndKill(scratch.resolve("live"), random.nextInt(300));
+                        replica.reopen();
+                    }
+                    case OLD_RELEASE, OLD_RELEASE_AND_KILL -> {
+                        replica.close();
+                        growWithoutHashes(scratch.resolve("live"), random.nextInt(1, 2_000));
+                        if (event == Event.OLD_RELEASE_AND_KILL) {
+                            growElsewhereAndKill(scratch.resolve("live"), random.nextInt(50));
+                        }
                         replica.reopen();
                     }
                     case OLDER_SNAPSHOT -> {
@@ -74,6 +86,11 @@ class StoredKeysTest {
                     }
                 }
                 checkThroughTheRebuild(replica, random);
+                grow(replica, 1);
+                replica.reopen();
+                // With no entry applied, only stored hashes can fill the filter.
+                await().pollInSameThread().atMost(Duration.ofMinutes(1)).until(() -> !searchesForNewKeys(replica));
+                assertAllStored(replica);
             }
         }
     }
@@ -84,6 +101,34 @@ class StoredKeysTest {
             grow(replica, 50);
             System.out.println();
             grow(replica, 100_000);
+        }
+    }
+
+    /** Leaves what release 0.2.0 would: new keys without hashes, and the fields that it does not know as they were. */
+    private static void growWithoutHashes(Path folder, int entries) throws IOException {
+        ShardRecord before;
+        try (Database database = Database.open(folder.resolve("db"), MEMORY)) {
+            before = ShardRecord.parseFrom(database.get(StorageKeys.SHARD));
+        }
+        try (Replica replica = new Replica(folder, 0, 1)) {
+            grow(replica, entries);
+        }
+        try (Database database = Database.open(folder.resolve("db"), MEMORY)) {
+            WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
+            database.scanKeys(StorageKeys.KEY_HASHES, page -> {
+                if (StorageKeys.lastPositionOf(page) > before.getKeyHashes()) {
+                    writes.put(page, null);
+                }
+                return true;
+            });
+            writes.put(
+                    StorageKeys.SHARD,
+                    ShardRecord.parseFrom(database.get(StorageKeys.SHARD)).toBuilder()
+                            .setKeyHashes(before.getKeyHashes())
+                            .setKeyHashesWholeAtIndex(before.getKeyHashesWholeAtIndex())
+                            .build()
+                            .toByteArray());
+            database.add(writes);
         }
     }
 
@@ -105,7 +150,7 @@ class StoredKeysTest {
         }
     }
 
-    /** Asking is also what makes the rebuild go on. It is over once new keys are no longer searched for. */
+    /** The rebuild is over once new keys are no longer searched for. */
     private static void checkThroughTheRebuild(Replica replica, Random random) {
         await().pollInterval(Duration.ofMillis(1))
                 .pollInSameThread()
@@ -115,6 +160,10 @@ class StoredKeysTest {
                     random.ints(5_000, 0, storedKeys(replica)).forEach(key -> assertStored(replica, key));
                     return !searchesForNewKeys(replica);
                 });
+        assertAllStored(replica);
+    }
+
+    private static void assertAllStored(Replica replica) {
         IntStream.range(0, storedKeys(replica)).forEach(key -> assertStored(replica, key));
     }
 

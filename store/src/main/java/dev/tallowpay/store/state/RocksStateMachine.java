@@ -41,8 +41,7 @@ public final class RocksStateMachine implements StateMachine {
     private long appliedAtNanos = System.nanoTime();
     private boolean closed;
 
-    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, PrometheusRegistry registry)
-            throws IOException {
+    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, PrometheusRegistry registry) throws IOException {
         this.folder = new StateFolder(root);
         this.budget = budget;
         this.id = id;
@@ -58,8 +57,7 @@ public final class RocksStateMachine implements StateMachine {
     public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
             throws IOException {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
-        return new RocksStateMachine(
-                folder, new ShardId(shard, new Placement(shards)), memory, registry);
+        return new RocksStateMachine(folder, new ShardId(shard, new Placement(shards)), memory, registry);
     }
 
     @Override
@@ -175,8 +173,8 @@ public final class RocksStateMachine implements StateMachine {
             HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
             ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
             ShardRecord stored = Format.check(table, id);
-KeyHashes keyHashes = new KeyHashes(table, stored);
-Shard shard = new Shard(id, table, heads, keyFilter, keyHashes, stored, metrics);
+            KeyHashes keyHashes = new KeyHashes(table, stored);
+            Shard shard = new Shard(id, table, heads, keyFilter, keyHashes, stored, metrics);
             return new Opened(
                     database,
                     memory,

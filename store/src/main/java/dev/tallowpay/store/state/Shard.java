@@ -28,7 +28,8 @@ final class Shard {
             ShardId id,
             Table table,
             HeadCache heads,
-            ShardKeyFilter keyFilter, KeyHashes keyHashes,
+            ShardKeyFilter keyFilter,
+            KeyHashes keyHashes,
             ShardRecord stored,
             StateMetrics metrics) {
         this.table = table;

@@ -13,11 +13,12 @@ import java.util.concurrent.BlockingQueue;
 final class KeyHashes {
     static final int PER_PAGE = 1024;
 
-    private static final int[] END = {};
-
     private final Table table;
     private final ByteBuffer page = ByteBuffer.allocate(PER_PAGE * Integer.BYTES);
+
+    /** An empty array marks the end. */
     private final BlockingQueue<int[]> supplied = new ArrayBlockingQueue<>(16);
+
     private long count;
     private boolean whole;
 
@@ -52,12 +53,14 @@ final class KeyHashes {
 
     /** For the loader's thread. Blocks until the applying thread has room. */
     void supply(int[] hashes) throws InterruptedException {
-        supplied.put(hashes);
+        if (hashes.length > 0) {
+            supplied.put(hashes);
+        }
     }
 
     /** For the loader's thread, once it has supplied every stored key's hash. */
     void endSupply() throws InterruptedException {
-        supplied.put(END);
+        supplied.put(new int[0]);
     }
 
     void takeSupplied() {
@@ -66,7 +69,7 @@ final class KeyHashes {
             for (int hash : hashes) {
                 add(hash);
             }
-            whole = hashes == END;
+            whole = hashes.length == 0;
         }
     }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -108,7 +109,7 @@ class StoredKeysTest {
     private static void growWithoutHashes(Path folder, int entries) throws IOException {
         ShardRecord before;
         try (Database database = Database.open(folder.resolve("db"), MEMORY)) {
-            before = ShardRecord.parseFrom(database.get(StorageKeys.SHARD));
+            before = shardRecord(database);
         }
         try (Replica replica = new Replica(folder, 0, 1)) {
             grow(replica, entries);
@@ -123,13 +124,17 @@ class StoredKeysTest {
             });
             writes.put(
                     StorageKeys.SHARD,
-                    ShardRecord.parseFrom(database.get(StorageKeys.SHARD)).toBuilder()
+                    shardRecord(database).toBuilder()
                             .setKeyHashes(before.getKeyHashes())
                             .setKeyHashesWholeAtIndex(before.getKeyHashesWholeAtIndex())
                             .build()
                             .toByteArray());
             database.add(writes);
         }
+    }
+
+    private static ShardRecord shardRecord(Database database) throws IOException {
+        return ShardRecord.parseFrom(Objects.requireNonNull(database.get(StorageKeys.SHARD)));
     }
 
     private static void growElsewhereAndKill(Path folder, int afterMillis) throws IOException, InterruptedException {

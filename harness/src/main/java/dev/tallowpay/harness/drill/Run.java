@@ -114,6 +114,7 @@ final class Run {
         resources.describe(note);
         Map<Metric, Double> observed = new EnumMap<>(Metric.class);
         observers.forEach((metric, observer) -> observed.put(metric, observer.getAsDouble()));
+        observed.values().removeIf(value -> value.isNaN());
         voidCauses.addAll(timeline.voidCauses());
         return new DrillLog(
                 scenario.name(),

@@ -10,7 +10,7 @@ final class SettlementWatch {
     static final Duration PERIOD = Duration.ofSeconds(2);
 
     private final Fleet fleet;
-    private double longestLagS;
+    private double longestLagS = Double.NaN;
 
     SettlementWatch(Fleet fleet) {
         this.fleet = fleet;
@@ -27,9 +27,10 @@ final class SettlementWatch {
     }
 
     private synchronized void note(double lagS) {
-        longestLagS = Math.max(longestLagS, lagS);
+        longestLagS = Double.isNaN(longestLagS) ? lagS : Math.max(longestLagS, lagS);
     }
 
+    /** NaN if no leader has answered. */
     synchronized double longestLagS() {
         return longestLagS;
     }

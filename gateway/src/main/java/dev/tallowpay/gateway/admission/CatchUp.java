@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Trickle;
+import dev.tallowpay.rpc.Flow;
 import java.time.Duration;
 
 /**
@@ -31,12 +32,17 @@ final class CatchUp {
     private static final int LATE_AT_ONCE_WHILE_SLOW = 200;
 
     private static final int LATE_PER_S_WHILE_SLOW = 500;
+
+    /** Of those, at once and each second. The rest are kept for payments. */
+    private static final int OTHERS_WHILE_SLOW = 100;
+
     private static final long BEHIND_WHILE_SLOW_NANOS = BEHIND_NANOS / 2;
     private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
     private static final long COLD_NANOS = Duration.ofSeconds(8).toNanos();
 
     private final Trickle late;
     private final Trickle lateWhileSlow;
+    private final Trickle othersWhileSlow;
     private long slowUntil;
     private long turn;
     private int askedInTurn;
@@ -47,13 +53,14 @@ final class CatchUp {
     CatchUp(long now) {
         this.late = new Trickle(LATE_PER_S, LATE_AT_ONCE, now);
         this.lateWhileSlow = new Trickle(LATE_PER_S_WHILE_SLOW, LATE_AT_ONCE_WHILE_SLOW, now);
+        this.othersWhileSlow = new Trickle(OTHERS_WHILE_SLOW, OTHERS_WHILE_SLOW, now);
         this.slowUntil = now + COLD_NANOS;
         this.askedAt = now;
         this.wokeAt = now - PAUSE_NANOS;
     }
 
     /** Whether a request may be authenticated, and served or booked. That costs many times what dismissing it does. */
-    boolean hasTimeFor(long arrivedAt, long previousPoll, long now) {
+    boolean hasTimeFor(Flow flow, long arrivedAt, long previousPoll, long now) {
         askedInTurn = previousPoll == turn ? askedInTurn + 1 : 1;
         turn = previousPoll;
         if (askedInTurn > LATE_AT_ONCE) {
@@ -62,7 +69,7 @@ final class CatchUp {
         long waited = now - arrivedAt;
         boolean slow = now - slowUntil < 0;
         if (waited <= (slow ? BEHIND_WHILE_SLOW_NANOS : BEHIND_NANOS)
-                || ((!slow || lateWhileSlow.tryTake(now)) && late.tryTake(now))) {
+                || ((!slow || takesWhileSlow(flow, now)) && late.tryTake(now))) {
             return true;
         }
         // The stricter rule must not keep itself in force.
@@ -70,6 +77,10 @@ final class CatchUp {
             staySlow(now);
         }
         return false;
+    }
+
+    private boolean takesWhileSlow(Flow flow, long now) {
+        return (flow == Flow.PAYMENT || othersWhileSlow.tryTake(now)) && lateWhileSlow.tryTake(now);
     }
 
     private void staySlow(long now) {

@@ -81,7 +81,7 @@ public final class CoordinatedEdge implements Edge {
     public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
         long now = loop.nanos();
         boolean dismissed =
-                deadline.expiredAt(now - GRACE_NANOS) || !catchUp.hasTimeFor(arrivedAt, loop.previousPoll(), now);
+                deadline.expiredAt(now - GRACE_NANOS) || !catchUp.hasTimeFor(flow, arrivedAt, loop.previousPoll(), now);
         if (dismissed) {
             dismissingBacklog = now - arrivedAt > BACKLOG_NANOS;
             dismissedArrivedAt = arrivedAt;

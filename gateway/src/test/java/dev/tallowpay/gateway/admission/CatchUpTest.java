@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.rpc.Flow;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,14 @@ class CatchUpTest {
         return LongStream.range(fromMs, toMs)
                 .filter(now -> !catchUp.abandons(deliveredMs * MILLI, wasCutOff, pollMs * MILLI, now * MILLI))
                 .count();
+    }
+
+    @Test
+    void aSlowGatewayKeepsSomeOfItsTimeForPayments() {
+        var cold = new CatchUp(0);
+
+        assertThat(LongStream.range(0, 1_000).filter(_ -> cold.hasTimeFor(Flow.QUOTE, 0, 0, 60 * MILLI))).hasSize(100);
+        assertThat(LongStream.range(0, 100)).allMatch(_ -> cold.hasTimeFor(Flow.PAYMENT, 0, 0, 60 * MILLI));
     }
 
     @Test
@@ -76,7 +85,7 @@ class CatchUpTest {
     /** Of so many requests, which one turn reads. */
     private long served(int requests, long polledMs, long nowMs) {
         return LongStream.range(0, requests)
-                .filter(_ -> catchUp.hasTimeFor(polledMs * MILLI, polledMs * MILLI, nowMs * MILLI))
+                .filter(_ -> catchUp.hasTimeFor(Flow.PAYMENT, polledMs * MILLI, polledMs * MILLI, nowMs * MILLI))
                 .count();
     }
 

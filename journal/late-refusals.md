@@ -63,3 +63,8 @@ Each siding held 8,192 calls, and refused the rest. That was 1.1 s of one pricin
 
 Letting the overflow time out would have kept the promise and helped nobody. A count for each flow and shard was also no bound on memory: bodies vary a hundredfold, and
 shards are many. The sidings of a node now share an eighth of its heap, by size. What limits the calls that wait is then the limit of the tier above, which follows the rate.
+
+## Four slow refusals of fifty
+
+`grey-node` once had only 50 refusals, and so broke the promise with four: the throttled ledger displaced those retries in good time, and then got no CPU to say so for 150 ms. No deadline check can cover a pause
+that follows it. The gateway could have sent them again, but then not only the device retries. They were a thousandth of the traffic, and displacing them made room for nothing, so inner nodes now let one retry pass for every hundred calls.

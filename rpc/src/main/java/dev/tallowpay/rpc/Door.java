@@ -61,8 +61,7 @@ final class Door implements Service {
             }
             budget.observeWait(feedback.queuedNanos());
         }
-        boolean displaced = context.retry() && !context.probe() && live.siding.occupied();
-        if (displaced || !budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
+        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.siding.occupied())) {
             if (live.accepted()) {
                 live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {

@@ -23,7 +23,8 @@ class CatchUpTest {
     void aSlowGatewayKeepsSomeOfItsTimeForPayments() {
         var cold = new CatchUp(0);
 
-        assertThat(LongStream.range(0, 1_000).filter(_ -> cold.hasTimeFor(Flow.QUOTE, 0, 0, 60 * MILLI))).hasSize(100);
+        assertThat(LongStream.range(0, 1_000).filter(_ -> cold.hasTimeFor(Flow.QUOTE, 0, 0, 60 * MILLI)))
+                .hasSize(100);
         assertThat(LongStream.range(0, 100)).allMatch(_ -> cold.hasTimeFor(Flow.PAYMENT, 0, 0, 60 * MILLI));
     }
 

@@ -70,3 +70,6 @@ showed both. Swamping cuts the limit tenfold at a stroke, while the others still
 
 On four cores, where capacity at a p99 of 50 ms is half of what the machine can carry, `overload` also left the swamped state in one good half second and never entered it again: p99 497 ms. Only a
 moment that carries nearly all that is asked now ends it.
+
+The short queue has a price that we had not measured: on one machine it carried 30,000 a second where the deep one carried 41,000 to 47,000. So a gateway whose best was learned while swamped could stay
+swamped under a load that the deep queue would have served. It now leaves that state at 1.5 times its best, not 1.3.

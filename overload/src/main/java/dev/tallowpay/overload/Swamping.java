@@ -16,7 +16,8 @@ public final class Swamping {
     /** A cold cluster may carry only two thirds of a load that it will soon manage, and needs its deep queues then. */
     private static final double EXCESS_TO_BEGIN = 1.7;
 
-    private static final double EXCESS_TO_GO_ON = 1.3;
+    /** A deep queue carries about this much more than a short one, so it may serve all of a smaller excess. */
+    private static final double EXCESS_TO_GO_ON = 1.5;
 
     /** Traffic that has grown and fits ends it at once. A good moment in a lasting overload must not, as it might never begin again. */
     private static final double EXCESS_OF_A_MOMENT = 1.1;

@@ -66,11 +66,12 @@ class Conductor:
         try:
             if not self._plan.isolated:
                 raise Void("this user cannot make a mount namespace")
-            disks = [Disk(self._plan.scratch / f"disk-{zone}") for zone in range(ZONES)]
+            disks = [Disk(self._plan.scratch / f"disk-{index}") for index in range(ZONES + 1)]
         except (Void, FileNotFoundError) as cause:
             self._lacking["disks"] = "needs root, mkfs.ext4 and loop devices"
             self._clock.say(str(cause).strip())
             return []
+        self._cluster.folder.symlink_to(shutil.move(self._cluster.folder, disks[-1].root))
         for index in range(STORE_NODES):
             folder = disks[index % ZONES].root / f"store-{index}"
             folder.mkdir()

@@ -15,7 +15,9 @@ from audit.record import Clock, Fault, Json, write_lines
 from audit.scraper import Prober, Scraper
 
 WARM_UP_S = 13
-RATE_PER_WORKER = 600
+# This leaves a process room for the greetings that follow a silence.
+RATE_PER_WORKER = 300
+TLS_COST = 4
 
 
 @dataclass(frozen=True)
@@ -31,9 +33,7 @@ class Traffic:
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
         callers = CALLERS[load.callers]
-        # HTTP/2 costs a load process about twice as much, and a fault's TLS handshakes four times.
-        tls = cluster.tier("gateway")[0].url.startswith("https")
-        cost = 2**callers.varied * 4**tls
+        cost = TLS_COST if cluster.tier("gateway")[0].url.startswith("https") else 1
         count = -(-load.rate_per_s * cost // RATE_PER_WORKER)
         self._jobs = [
             Assignment(

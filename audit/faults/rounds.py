@@ -1,6 +1,5 @@
 """The rounds of faults. After each the cluster is left alone until it has recovered."""
 
-import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -58,15 +57,12 @@ def kill_all(stage: Stage) -> None:
 
 
 def power_loss(stage: Stage) -> None:
-    stores = stage.cluster.tier("store")
-    with stage.fault("power loss", stores):
-        stage.cluster.signal(stores, signal.SIGSTOP)
-        for disk in stage.disks:
-            disk.cut_power()
-        stage.cluster.kill(stores)
-        for disk in stage.disks:
-            disk.restore_power()
-        stage.cluster.start(stores)
+    stage.cut_power(stage.cluster.tier("store"), stage.disks[:-1])
+
+
+def blackout(stage: Stage) -> None:
+    """The cluster's own folder loses power too, with all that the other tiers keep there."""
+    stage.cut_power(stage.cluster.nodes, stage.disks)
 
 
 def lost_disks(stage: Stage) -> None:
@@ -158,6 +154,7 @@ ROUNDS = {
         Round(power_loss, needs="disks"),
         Round(replaced_disks),
         Round(lost_disks),
+        Round(blackout, needs="disks"),
         Round(rolling_restart, only_by_name=True),
         Round(checkpoints, needs="h2load", only_by_name=True),
     )

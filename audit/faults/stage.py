@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -18,6 +19,7 @@ class Stage:
         self, cluster: Cluster, network: Network | None, disks: list[Disk], clock: Clock, seed: int
     ) -> None:
         self.cluster = cluster
+        # The last holds the cluster's folder, and the others the stores' data.
         self.disks = disks
         self.random = random.Random(f"{seed} faults")
         self.round = ""
@@ -60,6 +62,16 @@ class Stage:
     def crash(self, nodes: list[Node], seconds: float) -> None:
         with self.down("crash", nodes):
             time.sleep(seconds)
+
+    def cut_power(self, nodes: list[Node], disks: list[Disk]) -> None:
+        with self.fault("power loss", nodes):
+            self.cluster.signal(nodes, signal.SIGSTOP)
+            for disk in disks:
+                disk.cut_power()
+            self.cluster.kill(nodes)
+            for disk in disks:
+                disk.restore_power()
+            self.cluster.start(nodes)
 
     def restart_gently(self, nodes: list[Node]) -> None:
         with self.fault("stop and start", nodes):

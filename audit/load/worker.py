@@ -2,9 +2,11 @@
 
 import asyncio
 import gc
+import os
 import random
 from collections import Counter
 from collections.abc import Awaitable, Coroutine, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -61,6 +63,9 @@ class Assignment:
 def work(job: Assignment) -> None:
     # A collection would stall the loop, and be taken for the cluster's latency.
     gc.disable()
+    # Nor should JVMs that are starting keep it from its CPU.
+    with suppress(PermissionError):
+        os.nice(-10)
     with (job.out / f"calls-{job.name}.jsonl").open("w") as calls:
         with (job.out / f"final-{job.name}.jsonl").open("w") as final:
             asyncio.run(_Worker(job, calls, final).run())

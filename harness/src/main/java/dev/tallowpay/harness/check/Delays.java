@@ -15,7 +15,7 @@ import java.util.TreeMap;
 /** The parts of an attempt's time that are not the cluster's: on the device's link, or in a stalled generator. */
 final class Delays {
     /** Times are cut to microseconds in several places. */
-    private static final long ROUNDING_US = 4;
+    static final long ROUNDING_US = 4;
 
     /** After a stall, a loop has this long to read the answers that were waiting. */
     private static final long CATCHING_UP_US = 20_000;

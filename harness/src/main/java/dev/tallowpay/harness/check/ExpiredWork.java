@@ -10,12 +10,13 @@ import dev.tallowpay.policies.record.LateStart;
 import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.policies.record.WorkRecorder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The fourth promise. The nodes' recorders have judged every start by the harness's clock; what is left
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class ExpiredWork {
     static final String NAME = "no_expired_work";
     private static final String LIMIT = "no work starts more than 5 ms after its caller's deadline";
+    private static final String GATEWAY = "gateway-";
     private static final int CASES_SHOWN = 5;
 
     private final RunRecord run;
@@ -49,19 +51,23 @@ final class ExpiredWork {
         List<LateStart> starts = suspects.get(story.request.getId());
         if (starts != null && story.request.getAttemptsCount() > 0) {
             int before = starts.size();
-            starts.removeIf(start -> (start.lateNanos() - WorkRecorder.ALLOWANCE_NANOS) / 1e3
-                    <= delays.onTheLinkUs(story, attemptOf(start, story)));
+            starts.removeIf(start -> attemptsOf(start, story)
+                    .anyMatch(attempt -> (start.lateNanos() - WorkRecorder.ALLOWANCE_NANOS) / 1e3
+                            <= delays.onTheLinkUs(story, attempt)));
             onTheLink.add(before - starts.size());
         }
     }
 
-    /** A start knows its attempt only by the deadline. */
-    private Attempt attemptOf(LateStart start, Story story) {
+    /** A start knows its attempt only by the deadline, which racing duplicates share, and at a gateway by that. */
+    private Stream<Attempt> attemptsOf(LateStart start, Story story) {
         long deadlineUs = sinceStartUs(start) - start.lateNanos() / 1_000;
-        return Collections.min(
-                story.request.getAttemptsList(),
-                Comparator.comparingLong(
-                        attempt -> Math.abs(story.leftUs(attempt) + attempt.getBudgetMs() * 1_000L - deadlineUs)));
+        ToLongFunction<Attempt> offUs =
+                attempt -> Math.abs(story.leftUs(attempt) + attempt.getBudgetMs() * 1_000L - deadlineUs);
+        List<Attempt> attempts = story.request.getAttemptsList();
+        long nearestUs = attempts.stream().mapToLong(offUs).min().orElseThrow();
+        return attempts.stream()
+                .filter(attempt -> offUs.applyAsLong(attempt) <= nearestUs + Delays.ROUNDING_US)
+                .filter(attempt -> !start.node().startsWith(GATEWAY) || start.node().equals(GATEWAY + attempt.getGateway()));
     }
 
     /** The first few breaches, once the whole history has been allowed for. */

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The last three promises, on made-up runs of 500 checkouts a second with a fault from 5 s to 9 s. */
 class TimedRunTest {
@@ -361,6 +363,23 @@ class TimedRunTest {
         assertThat(Planted.broken(run.check())).as("1 ms too little").containsExactly("no_expired_work");
         run.delay(Delay.Cause.LINK, 6.994, 7.095);
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ledger-0, PASS", "gateway-0, PASS", "gateway-1, FAIL"})
+    void aLateStartOfRacingTwinsIsChargedToTheOneThatCouldHaveMadeIt(String starter, Verdict verdict)
+            throws IOException {
+        node = new WorkRecorder(run.part.nodes(), starter, CLOCK, () -> nowNanos);
+        run.gatewayFault("hold", 1, ClientLink.TIMED);
+        long request = run.checkout(6.994, refused().setGateway(1), refused()).getId();
+        run.delay(Delay.Cause.LINK, 6.994, 9);
+        Report report = play(20, atS -> {
+            outageUntil(9).accept(atS);
+            if (atS == 9.1) {
+                start(Work.HANDLER, 6_994_000_000L, request);
+            }
+        });
+        assertThat(report.verdict()).isEqualTo(verdict);
     }
 
     @Test

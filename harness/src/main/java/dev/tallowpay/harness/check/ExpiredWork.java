@@ -67,7 +67,8 @@ final class ExpiredWork {
         long nearestUs = attempts.stream().mapToLong(offUs).min().orElseThrow();
         return attempts.stream()
                 .filter(attempt -> offUs.applyAsLong(attempt) <= nearestUs + Delays.ROUNDING_US)
-                .filter(attempt -> !start.node().startsWith(GATEWAY) || start.node().equals(GATEWAY + attempt.getGateway()));
+                .filter(attempt ->
+                        !start.node().startsWith(GATEWAY) || start.node().equals(GATEWAY + attempt.getGateway()));
     }
 
     /** The first few breaches, once the whole history has been allowed for. */

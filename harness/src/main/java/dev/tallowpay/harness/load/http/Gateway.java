@@ -92,6 +92,7 @@ public final class Gateway {
     /** Writes what has gathered. To be called at the end of every tick. */
     public void flush(long nanoTime) {
         now = nanoTime;
+        sendWaiting();
         while (!waiting.isEmpty() && dialHangs()) {
             overflow(waiting.remove());
         }
@@ -108,6 +109,17 @@ public final class Gateway {
         }
         if (current != null && current.quiet(now) && connections.size() < maxConnections + REPLACEMENTS) {
             dial();
+        }
+    }
+
+    /** On any connection that has room: dials alone, one after another, may not keep up with the load. */
+    private void sendWaiting() {
+        while (!waiting.isEmpty()) {
+            Http2Connection connection = withRoom();
+            if (connection == null) {
+                return;
+            }
+            connection.send(waiting.remove(), now);
         }
     }
 
@@ -175,15 +187,16 @@ public final class Gateway {
         if (dial.isSuccess() && connection.open()) {
             connections.add(connection);
             current = connection;
-            while (!waiting.isEmpty() && connection.hasRoom()) {
-                connection.send(waiting.remove(), now);
-            }
+            sendWaiting();
             connection.flush(now);
             while (!waiting.isEmpty() && connections.size() >= maxConnections) {
                 overflow(waiting.remove());
             }
             if (!waiting.isEmpty()) {
+                // To those who still wait, a run of dials is one long one.
+                long firstDialedAt = dialedAt;
                 dial();
+                dialedAt = firstDialedAt;
             }
             return;
         }

@@ -44,10 +44,12 @@ public final class TrialLoad {
         long from = System.nanoTime();
         long start = from + LEAD_IN.toNanos();
         long end = start + duration.toNanos();
-        double tricklePerS =
-                TRICKLE_PER_GATEWAY_PER_S * world.target().gateways().size();
+        // Behind many gateways the trickle would otherwise be the heavier load, and the next trial would meet its
+        // queues.
+        double tricklePerS = Math.min(
+                perSecond, TRICKLE_PER_GATEWAY_PER_S * world.target().gateways().size());
         LongToDoubleFunction climb = Span.climb(from, start);
-        LongToDoubleFunction volume = at -> Math.max(Math.min(1, tricklePerS / perSecond), climb.applyAsDouble(at));
+        LongToDoubleFunction volume = at -> Math.max(tricklePerS / perSecond, climb.applyAsDouble(at));
         if (trickle != null) {
             trickle.stop();
         }

@@ -43,6 +43,8 @@ final class JvmCommand {
     /** When CPU is short a gateway must still read and refuse at once, while the tiers behind it can be sent less. */
     private static final List<String> BELOW_GATEWAYS = List.of("nice", "-n", "5");
 
+    private static final int ROOMY_HEAP_MIB = 512;
+
     private final Folder folder;
     private final Topology topology;
     private final boolean besideGateway;
@@ -87,6 +89,14 @@ final class JvmCommand {
                 "-XX:Tier2ProfileDelayFactor=1");
     }
 
+    /**
+     * Untouched heap costs no memory, so only the young generation, which is all touched, is kept small. But each
+     * collection copies the calls that a gateway has queued, so it gets more, unless its heap is small to save memory.
+     */
+    private static int youngMib(Tier tier, int heapMib) {
+        return heapMib / (tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB ? 3 : 8);
+    }
+
     ProcessBuilder of(Slot slot, Launch launch) {
         TierPlan plan = topology.tier(slot.tier());
         List<String> words = new ArrayList<>(launch.prefix());
@@ -103,9 +113,10 @@ final class JvmCommand {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(common);
         words.addAll(aotFlags(slot.tier()));
-        // Untouched heap costs no memory, so only the young generation, which is all touched, is kept small.
         words.addAll(List.of(
-                "-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m", "-Xmn" + plan.heapMib() / 8 + "m"));
+                "-Xms" + plan.heapMib() + "m",
+                "-Xmx" + plan.heapMib() + "m",
+                "-Xmn" + youngMib(slot.tier(), plan.heapMib()) + "m"));
         words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());
         words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));

@@ -28,11 +28,13 @@ audit (16 ms). With nine connections at once it gets through 3,400 to 6,800. A g
 One run each. Two guesses were wrong: that 5,000 requests would be far too few for 12,700 a second, and that the second would be added to recovery. It had been
 spent all along, in front of the callers.
 
+A gateway also collects its garbage just before it opens its port. Its first collection under load used to copy the 15 MB that the start had built, which took 25 to 60 ms of its first 100.
+
 ## What is left
 
 - The rehearsal is bounded by time, so a machine with no CPU to spare gets little from it. With all 15 processes starting at once on 12 cores (the audit's
   `kill-all`) the first version played 550 requests. Refusals there took 211 and 350 ms, in runs whose generator itself lagged by 74 and 106 ms.
-- TLS is not rehearsed.
+- TLS was not rehearsed at first: see [tls-engine.md](tls-engine.md).
 - On 8-core virtual machines the fault matrix showed 1.26 at the gateway tier, a second or two after all gateways had crashed. It was not there before the rehearsal, and
   one run of the 4 s case on 12 cores did not reproduce it (1.08, refusal p99 37 ms). An untested explanation: callers who were locked out return as 7% more attempts, and a
   gateway that refuses many books its full sixth on top of them.

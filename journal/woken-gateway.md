@@ -36,7 +36,7 @@ Devices with a connection each would be ten times worse.
 - **Cancelled requests are skipped.** A caller that times out resets its stream, and the reset lies further on in the same socket. The gateway looks ahead
   for it, and then only keeps HPACK's table in step. We had believed that no frame could be skipped.
 - **Connections are taken up newest first**, 16 a turn. In arrival order the callers who still wait are last, and a fresh one is behind them all.
-- **TLS handshakes are rationed the same way, always**, 3 a turn. After a thaw the audit saw a gateway with TLS stand still for 200 to 500 ms at a time, as HTTP/1.1 callers
+- **TLS handshakes are rationed the same way, always**, 3 a turn at first ([now 8](tls-engine.md)). After a thaw the audit saw a gateway with TLS stand still for 200 to 500 ms at a time, as HTTP/1.1 callers
   reconnected together. The handshakes were inferred to be the cause, not profiled.
 - **A stream is reset, not its connection**, and with `CANCEL`, since client libraries send a `REFUSED_STREAM` again at once.
 - **A healed link is treated like a thaw.** After a 10 s hold its backlog trickles in, so resets come too late to be seen ahead. Refusing it all gave 356 ms;
@@ -56,7 +56,7 @@ Devices with a connection each would be ten times worse.
 ## The final build
 
 The matrix's twelve gateway cases at 31,600 a second, once each: refusal p99 was 60 and 91 ms after freezes of 4 and 10 s, 21 and 18 under a CPU quota, and at most 86 for faults on the link.
-`silent-gateway` and `all-gateways-silent` passed on three seeds, at 55 to 61 ms. At 38,000 a second, another machine had 186 and 164 ms after `drop`, which was not traced.
+`silent-gateway` and `all-gateways-silent` passed on three seeds, at 55 to 61 ms. At 38,000 a second, another machine had 186 and 164 ms after `drop`, which [starved-gateway.md](starved-gateway.md) traces.
 
 ## What is left
 

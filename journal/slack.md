@@ -13,6 +13,7 @@ A full book is 1.167 times the first attempts, which leaves 3.3 points. Anything
 | 160 gateways, each with its own allowance for a quiet system | 1.22, simulated | One allowance for the fleet |
 | Chance: under a delay, a window's arrivals are not its organic requests | 1.27, simulated | Pass on fewer retries then, in light traffic |
 | A second silence took a rate that unmarked retries of the first had swollen | 1.85, simulated | A silence does not age the earlier rate |
+| Unmarked retries after a power cut, which had emptied the unsynced file of the usual rate | 1.42, the audit | Sync it whenever the rate has moved by 1% |
 
 ## Slack always, or when needed
 

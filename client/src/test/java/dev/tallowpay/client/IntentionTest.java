@@ -29,6 +29,7 @@ class IntentionTest {
     void givesUpWithoutATicketOrBeyondItsPatience() {
         assertThat(write.answered(Outcome.REFUSED, 100, null, 0)).isFalse();
         assertThat(write.answered(Outcome.REFUSED, 90_000, "t", 0)).isFalse();
+        assertThat(write.answered(Outcome.REFUSED, 89_500, "t", SECOND * 2 / 5)).isFalse();
         assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
     }
 

@@ -67,8 +67,8 @@ public final class RateFile implements RateMemory {
     }
 
     private void replace(double perSecond) throws IOException {
-        Path draft = Files.writeString(
-                file.resolveSibling(file.getFileName() + ".new"), Integer.toString((int) perSecond));
+        Path draft =
+                Files.writeString(file.resolveSibling(file.getFileName() + ".new"), Integer.toString((int) perSecond));
         Folders.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Folders.sync(file.toAbsolutePath().resolveSibling("."));

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit.cluster import Cluster, Node, Void
+from audit.cluster import Cluster, Node, Void, shell
 from audit.faults.disks import Disk
 from audit.faults.network import Network
 from audit.record import Clock, Fault
@@ -93,6 +93,8 @@ class Stage:
             shutil.move(backup, folder)
         else:
             folder.mkdir()
+        # An old disk holds its files for good, so a later power cut must not empty them.
+        shell("sync", "--file-system", folder)
 
     def await_caught_up(self, node: Node) -> None:
         self._await(lambda: node.metric("tallowpay_store_rejoining") == 0, node, "caught up")

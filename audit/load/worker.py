@@ -63,7 +63,8 @@ class Assignment:
 def work(job: Assignment) -> None:
     # A collection would stall the loop, and be taken for the cluster's latency.
     gc.disable()
-    # Nor should JVMs that are starting keep it from its CPU.
+    # Nor should JVMs that are starting keep it from its CPU. Linux may share CPUs by session.
+    os.setsid()
     with suppress(PermissionError):
         os.nice(-10)
     with (job.out / f"calls-{job.name}.jsonl").open("w") as calls:

@@ -7,5 +7,5 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>tallowpay-files</artifactId>
-  <description>Syncing, copying and deleting folders, for the store and for the tools that run it.</description>
+  <description>Syncing, copying and deleting folders, for the nodes and for the tools that run them.</description>
 </project>

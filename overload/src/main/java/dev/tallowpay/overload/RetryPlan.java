@@ -45,8 +45,10 @@ public final class RetryPlan {
         return (double) Math.max(SHORTEST_ASKING_SPAN_NANOS, span) / SILENCE_SPAN.toNanos();
     }
 
-    /** After an answer with a hint. Without a ticket the budget has no room for this caller. A slow answer may have used up
-     * the patience that its slot was to leave. */
+    /**
+     * After an answer with a hint. Without a ticket the budget has no room for this caller. A slow answer may have used up
+     * the patience that its slot was to leave.
+     */
     public static OptionalLong afterHint(boolean booked, long retryAfterNanos, long patienceNanos) {
         return booked && retryAfterNanos + LAST_CALL_NANOS / 2 < patienceNanos
                 ? OptionalLong.of(retryAfterNanos)

@@ -29,7 +29,7 @@ class ArchitectureTest {
         domain,  overload rpc store.api
         ledger,  overload rpc store.api domain
         pricing, overload rpc store.api domain
-        gateway, overload rpc store.api domain
+        gateway, overload rpc files store.api domain
         node,    overload rpc store gateway pricing ledger
         cluster, overload rpc files store.api gateway.auth node
         """)

@@ -37,10 +37,7 @@ adds up to 8, and each hop adds up to its tier's pause.
 | Too many packets: every generator sent to every gateway each millisecond | Each machine's generator got its own stretch of gateways; then gateways paused 3 ms | Six machines found 24,300 before, 71,000 after, and 39,400 with the pause. Another six found 49,200 after. A machine sent only 10,000 to 15,000 packets a second. Not shown. |
 | The machines themselves stall | Beside a search, each timed a 5 ms sleep, a 4 KiB sync, and a bare TCP round trip | Sleeps were at most 10 ms late, and syncs had a p99 under 7 ms. Round trips had a p99 of 7 to 47 ms and reached 220. Right, at least in part. |
 
-The generators' stretches were kept, since they give fewer and fuller connections, but they make the load somewhat easier. The passing `peak` predates them.
-
-Placing a whole lane on its leader's machine would save two of the five crossings. It was not built: a lane's neighbours would no longer be in other zones, so the loss of one machine would move
-a whole shard's traffic onto far detours. With `hosts.yaml`, pricing and ledger already share a machine.
+The generators' stretches were dropped again, since they make the load easier. [scaling.md](scaling.md) goes on from here.
 
 ## Searching together
 

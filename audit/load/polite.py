@@ -12,7 +12,7 @@ from audit.record import Attempt, Call
 
 SHORT_DEADLINE_S = 0.5
 OVERDUE_S = 0.5
-SPARE_S = 0.4
+SPARE_S, BOOKED_SPARE_S = 0.4, 0.2
 SHORTEST_SPAN_S, LONGEST_SPAN_S = 25.0, 100.0
 MOST_OTHERS_GREETED = 3
 MOST_REFUSALS = 9
@@ -72,7 +72,7 @@ class PoliteCall:
         unread = attempt.status == 503 and attempt.json()["code"] == "unread"
         if self._ticket:
             self._number += 1
-            return _Next.SEND if await self._wait(hint_s(attempt)) else _Next.END
+            return _Next.SEND if await self._wait(hint_s(attempt), BOOKED_SPARE_S) else _Next.END
         if attempt.status and not (unread and await self._wait(hint_s(attempt))):
             return _Next.END
         return await self._after_silence()

@@ -69,7 +69,7 @@ def _options() -> argparse.Namespace:
     if options.rounds and len(set(options.rounds)) < len(options.rounds):
         parser.error("--rounds names a round twice")
     if options.check and not (options.check / "run.json").is_file():
-        parser.error(f"{options.check} holds no record")
+        parser.error(f"{options.check} holds no finished record")
     if options.out and options.out.exists() and not options.inside:
         parser.error(f"{options.out} exists already")
     return options

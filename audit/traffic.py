@@ -73,13 +73,14 @@ class Traffic:
         write_lines(self._out / "faults.jsonl", faults)
         now = self._clock.now()
         summary = {"seed": self._load.seed, "stopped": now, "began_unix": time.time() - now}
-        (self._out / "run.json").write_text(json.dumps(summary | remarks))
         self._stop.set()
         self._clock.say("reading everything back")
         for worker in self._workers:
             worker.join(180)
             if worker.exitcode != 0:
                 raise Void("a load process did not finish")
+        # Last, so that nobody can judge a record that is still being written.
+        (self._out / "run.json").write_text(json.dumps(summary | remarks))
 
 
 def allow_many_files() -> None:

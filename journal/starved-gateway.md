@@ -46,14 +46,14 @@ The third machine was past its capacity: before the first fault of "After", good
 
 ## The young generation
 
-Both gateways' collections through four faults, at 42,000 a second, on two machines for each row:
+Both gateways' collections through four faults, at 42,000 a second, on the same four machines in turn:
 
 | Of a 512 MiB heap | Collections | Over 10 ms | Paused in all (s) |
 |---|---|---|---|
-| An eighth | 629, 630 | 134, 68 | 4.8, 3.0 |
-| **A third** | 234, 235 | 12, 26 | 0.9, 1.4 |
+| An eighth | 630 | 134, 26, 103, 68 | 4.8, 2.0, 4.0, 3.0 |
+| **A third** | 234 | 61, 12, 26, 12 | 2.0, 0.9, 1.4, 0.9 |
 
-The longest pause did not fall, and refusal p99 was too noisy to show the gain. Smaller heaps keep an eighth: they belong to topologies of hundreds of nodes, whose gateways queue little.
+The longest pause did not fall, and refusal p99 was too noisy to show the gain: over both rows, a 10 s `hold` gave 59 to 198 ms and `delay` 53 to 141. Smaller heaps keep an eighth: they belong to topologies of hundreds of nodes, whose gateways queue little.
 
 ## What lost
 
@@ -67,7 +67,20 @@ The longest pause did not fall, and refusal p99 was too noisy to show the gain. 
 
 We had expected the collector to be the main cause, and the generator to be a bystander.
 
+## Where it ended
+
+`matrix --chain 4` at `90c337f`, with capacity searched just before: 26,000 to 43,000 a second on four machines. Cells are refusal p99 in ms and the share of attempts that timed out; `hold` and `delay` ran on two machines.
+
+| | `freeze` | `drop` | `hold` | `delay` | `crash` | `rolling_restart` |
+|---|---|---|---|---|---|---|
+| 4 s | 49; 82% | 20; 71% | 56, 44; 75, 63% | 63, 52; 11, 14% | none refused; 16% | 27; 0% |
+| 10 s | 56; 89% | none refused; 91% | 51, 38; 90, 89% | 68, 56; 2, 5% | 33; 8% | 32; 0% |
+
+All met their recovery goals. The restarts were run again at 34,000 a second, on a capacity that was some minutes old. Refusals took 44 to 60 ms, but the chain failed `warm_checkouts`, at 61%. Of chaos seeds 1, 6, 9 and 10,
+seed 6 had 155 ms: one gateway's refusals took up to 200 ms while two stores' disks were being put back, and we did not find why.
+
 ## What is left
 
 - The end of a `delay` frees up to two seconds of requests from the callers' send buffers, 15,000 to 25,000 for each gateway. Nothing marks them as a backlog, so all are refused, and half a slow core needs 80 to 140 ms for that.
 - Any stall of 100 to 200 ms at full load makes over a thousand slow refusals. That is too short to count as a pause.
+- When all 15 nodes of a machine start at once, the outside audit saw 141 ms, and 266 with a cold page cache, at a light load. The slow refusals of the second were all one gateway's, in its first 1.2 s. This was not traced.

@@ -15,8 +15,10 @@ final class FairShare {
     /** Limits that light users may fill beside a hog: the limit was then cut for a queue that is not theirs. */
     private static final double BESIDE_A_HOG = 5;
 
-    /** Work in flight, by hash. A collision can only make a claimant look heavier than it is. */
-    private final int[] held = new int[512];
+    private static final int SLOTS = 512;
+
+    /** Work in flight, counted twice by different bits of the hash. With one count, every 512th claimant would pass for a hog. */
+    private final int[] held = new int[2 * SLOTS];
 
     private final RateMeter heavyAdmitted;
     private final RateMeter lightAdmitted;
@@ -52,9 +54,9 @@ final class FairShare {
 
     private void add(Claim claim, boolean heavy, int weight) {
         lightInFlight += heavy ? 0 : weight;
-        held[slot(claim.caller())] += weight;
+        count(claim.caller(), weight);
         if (claim.tenant() != claim.caller()) {
-            held[slot(claim.tenant())] += weight;
+            count(claim.tenant(), weight);
         }
     }
 
@@ -64,10 +66,21 @@ final class FairShare {
     }
 
     private int heldBy(long hash) {
-        return hash == 0 ? 0 : held[slot(hash)];
+        return hash == 0 ? 0 : Math.min(held[firstSlot(hash)], held[secondSlot(hash)]);
     }
 
-    private int slot(long hash) {
-        return (int) (hash >>> 40) & (held.length - 1);
+    private void count(long hash, int weight) {
+        if (hash != 0) {
+            held[firstSlot(hash)] += weight;
+            held[secondSlot(hash)] += weight;
+        }
+    }
+
+    private static int firstSlot(long hash) {
+        return (int) (hash >>> 40) & (SLOTS - 1);
+    }
+
+    private static int secondSlot(long hash) {
+        return SLOTS + ((int) (hash >>> 49) & (SLOTS - 1));
     }
 }

@@ -47,6 +47,14 @@ class QueueDelayLimitTest extends LimitBehaviour {
     }
 
     @Test
+    void nobodyIsMistakenForTheHog() {
+        var share = new FairShare(0);
+        share.admit(new Claim(0, 0x7a11_0000_0000_0001L, 600), true, 0);
+
+        assertThat(rig.random.longs(10_000)).noneMatch(tenant -> share.isHeavy(new Claim(0, tenant, 1), 1024));
+    }
+
+    @Test
     void aHotTenantTakesOnlyWhatTheOthersLeave() {
         Backend backend = rig.backend(4000, 0.005);
         List<Gate> gates = rig.gates(Rig.TARGET);

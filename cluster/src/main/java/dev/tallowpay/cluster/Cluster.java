@@ -217,8 +217,10 @@ public final class Cluster {
         processes.awaitDying(wanted);
         List<Slot> stopped = wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
         NodeConfigs.write(folder, topology, layout, stopped);
-        JvmCommand command =
-                new JvmCommand(folder, topology, localSlots().stream().anyMatch(slot -> slot.tier() == Tier.GATEWAY));
+        JvmCommand command = new JvmCommand(
+                folder,
+                topology,
+                new Scheduling(localSlots().stream().map(Slot::tier).toList()));
         stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
         Manifest.write(folder, slots(), processes);
         return stopped;

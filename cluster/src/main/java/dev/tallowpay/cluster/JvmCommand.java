@@ -40,19 +40,15 @@ final class JvmCommand {
             // Sampling exemplars takes a thread that wakes 20 times a second.
             "-Dio.prometheus.metrics.exemplars_enabled=false");
 
-    /** When CPU is short a gateway must still read and refuse at once, while the tiers behind it can be sent less. */
-    private static final List<String> BELOW_GATEWAYS = List.of("nice", "-n", "5");
-
     private static final int ROOMY_HEAP_MIB = 512;
 
     private final Folder folder;
     private final Topology topology;
-    private final boolean besideGateway;
+    private final Scheduling scheduling;
     private final List<String> common = new ArrayList<>(FLAGS);
 
-    /** @param besideGateway whether this machine runs a gateway */
-    JvmCommand(Folder folder, Topology topology, boolean besideGateway) {
-        this.besideGateway = besideGateway;
+    JvmCommand(Folder folder, Topology topology, Scheduling scheduling) {
+        this.scheduling = scheduling;
         this.folder = folder;
         this.topology = topology;
         common.add("-Djava.library.path=" + System.getProperty("java.library.path"));
@@ -103,9 +99,7 @@ final class JvmCommand {
         if (launch.detached()) {
             words.addFirst("setsid");
         }
-        if (besideGateway && slot.tier() != Tier.GATEWAY) {
-            words.addAll(BELOW_GATEWAYS);
-        }
+        words.addAll(scheduling.prefixFor(slot.tier()));
         if (!plan.cpus().isEmpty()) {
             words.addAll(List.of(
                     "taskset", "-c", plan.cpus().stream().map(String::valueOf).collect(Collectors.joining(","))));

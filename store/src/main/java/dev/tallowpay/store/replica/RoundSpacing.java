@@ -18,7 +18,7 @@ final class RoundSpacing {
     private static final long MAX_ACROSS_MACHINES_NANOS = 3_000_000;
 
     /** Many shards with a few requests each would otherwise fill a machine with rounds. */
-    private static final long SYNCS_PER_S_OF_A_MACHINE = 6_000;
+    private static final long SYNCS_PER_S_OF_A_MACHINE = 9_000;
 
     private final long leastNanos;
     private final long maxForRequestsNanos;

@@ -16,11 +16,11 @@ class RoundSpacingTest {
     private static final long MILLI = 1_000_000;
 
     @Test
-    void fortyShardsOnOneMachineTakeFiftyRoundsASecondEach() {
+    void fortyShardsOnOneMachineTake75RoundsASecondEach() {
         RoundSpacing spacing = spacing(120, index -> "127.0.0." + (1 + index));
 
-        assertThat(spacing.nanosAfter(1)).isEqualTo(20 * MILLI);
-        assertThat(spacing.nanosAfter(1_000)).isEqualTo(20 * MILLI);
+        assertThat(spacing.nanosAfter(1)).isEqualTo(1_000 * MILLI / 75);
+        assertThat(spacing.nanosAfter(1_000)).isEqualTo(1_000 * MILLI / 75);
     }
 
     @Test

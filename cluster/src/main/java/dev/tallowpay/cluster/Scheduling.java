@@ -1,0 +1,37 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.rpc.Tier;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How Linux is asked to share one machine's CPUs among its nodes. journal/full-size.md has the measurements. */
+final class Scheduling {
+    /** When CPU is short a gateway must still read and refuse at once, while the tiers behind it can be sent less. */
+    private static final List<String> BELOW_GATEWAYS = List.of("nice", "-n", "5");
+
+    /** A node that wakes then lets the running one finish its turn. In a crowd, hardly any turn would run whole. */
+    private static final List<String> WITHOUT_INTERRUPTING = List.of("chrt", "--batch", "0");
+
+    private static final int CROWD = 100;
+
+    private final boolean besideGateway;
+    private final boolean crowded;
+
+    /** @param neighbours the tier of each node on the machine */
+    Scheduling(List<Tier> neighbours) {
+        besideGateway = neighbours.contains(Tier.GATEWAY);
+        crowded = neighbours.size() > CROWD;
+    }
+
+    /** The commands that go before a node's own. Each execs the next. */
+    List<String> prefixFor(Tier tier) {
+        List<String> words = new ArrayList<>();
+        if (besideGateway && tier != Tier.GATEWAY) {
+            words.addAll(BELOW_GATEWAYS);
+        }
+        if (crowded) {
+            words.addAll(WITHOUT_INTERRUPTING);
+        }
+        return words;
+    }
+}

@@ -13,12 +13,13 @@ source was for the lines that its planted defects replace.
 | Client | HTTP/1.1 on asyncio, a connection for each request in progress, 600 requests/s a process | HTTP/2 was left to the harness, until the gateway got framing of its own (below). |
 | Power loss | An ext4 image on a loop device, shut down without a flush, with an unsynced file as witness | `kill -9` keeps the page cache. |
 | Cutting a node off | nftables on the ports that `ss` shows for its pid | A namespace for each node needs a multi-host topology and a command for each node. The price is that new connections within each side are blocked too. |
-| Telling a starved machine | The generator's own lag in the same span | Nothing else was tried. On 12 cores shared with builds it reached 1 s; on 8 cores of its own the p99 is 2 to 20 ms in most rounds, but up to 250 ms while all 15 JVMs start at once. |
+| Telling a starved machine | The generator's own lag in the same span | Nothing else was tried. On 12 cores shared with builds it reached 1 s; on 8 cores of its own the p99 is 2 to 20 ms. |
+| Keeping the generator on time while 15 JVMs start | A session for each load process: lag p99 8 to 13 ms | Niceness alone left it at 86 to 449 ms, since Linux shared the CPUs by session. That lag had turned a real break into void runs. |
 
 ## Reaching further
 
-The first audit left out HTTP/2, several machines, upgrades and checkpoints. Its rounds, limits and default load stayed as they were,
-so that results can be compared across commits. What is new is an option, or a stricter reading of the same record.
+The first audit left out HTTP/2, several machines, upgrades and checkpoints. Its limits and its rate have stayed as they were,
+so that results can be compared across commits.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -37,6 +38,17 @@ so that results can be compared across commits. What is new is an option, or a s
 | Showing that a false ticket gains nothing | Walk-ins at twice the organic rate, so that one has a chance in twelve and a true ticket all of it | Without them 60 to 90% of every kind passed, as the budget had room. |
 | The client | Written again from client.md, each call a device of its own | The Java library would test the code, but not the page that other languages must follow. |
 | The crowds in the default run | No: they are an option | They add 2 minutes to 6, and need six quiet CPUs. |
+
+## Old keys
+
+The usual load replays only its last 2,000 writes, on a store too small to merge, so it could not have caught a key filter that forgets.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Remembering millions of requests | Each follows from its number; a checksum of its first answer is kept | The usual record takes 1 KB a request. |
+| Reaching merges and full filters in minutes | Heaps of 128 MiB, and shoppers with a few, a hundred and tens of thousands of keys | Default heaps need four times as many keys. |
+
+Besides the documented runs, one went from 0.2.0 to `4f7c2b3`, back, and forward again, to leave keys without stored hashes: 1.9 million keys, none forgotten.
 
 ## It can fail
 
@@ -75,12 +87,22 @@ The longer reach found no wrong answer either. It found these:
 | A gateway that started while all pricing was down took connections and held their requests. | Refusal p99 1,017 ms; then 14 ms |
 | With TLS, a gateway stood still for 200 to 500 ms at a time after a thaw or a restart. The suspect was the handshakes of HTTP/1.1 callers who reconnect. | Refusal p99 of 144 to 365 ms in five of nine rounds on three machines. With handshakes limited in each turn: 101 to 202 ms in three. One run each. |
 
+Before release 0.3.0 it found these, and again no wrong answer:
+
+| Fault | Measured |
+|---|---|
+| Callers with no open connection arrived together when a cut healed. | 1.42 to 1.83 at the gateways; under 1.18 with the client's rule for a connection that had to wait |
+| A gateway's record of its usual rate did not outlast a power cut, so it held nothing back afterwards. | 1.42 at pricing on three machines; 1.06 after "Let the usual rate outlast a power cut" |
+| Honest callers were refused as a hog arrived, and about 1% of them for as long as it stayed. | 98.8% and 98.96% good. The second was a shared counter. |
+| A batch job's refused requests, sent again with no other traffic, passed at 4 a second for as long as it kept trying. | 155,278 reads still waiting after 120 s on an idle cluster. They are now forgotten within 90 s. |
+| Gateways refuse slowly when every node of the machine starts at once. | Refusal p99 of 141 and 266 ms |
+
 ## Wrong guesses
 
 Two probes of healthy ledgers timed out, and it looked like the product. The pattern that read `ss` ran on past the end of a line without a pid,
 so a cut took in the port of a socket that belonged to nobody.
 
-The crowds first held all 20 s of the overload to a p99 that is documented for ten minutes, and failed on its first second. They now leave out 2 s.
+The crowds first held all 20 s of the overload to a p99 that is documented for ten minutes, and failed on its first second. Leaving out 2 s was too kind; they now weigh them as in ten minutes.
 
 The first check of closes counted from the end of the last fault before the answer. With a fault every 13 s, that excused any
 wait: it reported 10.3 s for a run in which a close took 45 s. It now adds up all the time between the rounds.
@@ -90,4 +112,8 @@ The HTTP/2 client first noted an answer's time after parsing it. Behind a burst 
 gateway until a process that spoke HTTP/1.1 showed the difference. It now notes when the bytes were read.
 
 After a power cut a replica would not start, over empty table files. They were exactly the files of the backup from which it had
-been restored a minute before, with `cp` and no `sync`. All that the node had written itself was whole.
+been restored a minute before, with `cp` and no `sync`. All that the node had written itself was whole. The audit's own old disks did the same once, and are now synced.
+
+On several machines, 21 writes seemed to have been applied behind frozen ledgers. One machine's clock was 25 ms off; with the faults' times corrected, none was.
+
+A record that was judged while its accounts were still being read back showed thousands of lost writes. `--check` now refuses an unfinished record.

@@ -48,6 +48,17 @@ I tried 2^12 for gateways alone, so that their rehearsal would reach C2. Refusal
 
 Going lower everywhere, to use the idle start of a warm-up, did not help: with 2^12 and 2^14 C2 was as busy or busier when the warm-up ended (four drills each).
 
+That finding did not last. With the cheaper compilations below, and 0.3.0's code, 10 of 28 matrix drills still failed `warm_checkouts`, with C2 at work as the warm-up ended: at 30,000 a second a pricing node reaches 2^16 calls
+just then. So we ran the three values in turn on five 8-core machines, at 95% of each one's capacity, and measured the 8 s after the warm-up. One machine had slowed to half its capacity and is left out. Medians of 6 or 7 drills:
+
+| Calls before C2 | C2, cores | p99, ms | CPU-µs a checkout |
+|---|--:|--:|--:|
+| 2^16 | 1.6 | 87 | 177 |
+| **2^14** | 0.7 | 49 | 163 |
+| 2^12 | 0.6 | 52 | 154 |
+
+2^14 was chosen, since a restart under load pays for every extra compilation at once.
+
 Third, cheaper compilations, one drill for each figure, with the whole cluster on the same flags:
 
 | Flags | A restarted store tier's C2, CPU-s, on three machines |

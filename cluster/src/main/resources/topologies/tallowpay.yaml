@@ -9,8 +9,9 @@ gateway:
   turn_pause: 8ms
   jvm_flags: &flags
     - -XX:+UseTransparentHugePages
-    # Code that runs once a turn would take minutes to reach the usual 2^16 calls, and so the optimising compiler.
+    # Code that runs once a turn would take minutes to reach the usual 2^14 calls, and so the optimising compiler.
     - -XX:Tier2InvokeNotifyFreqLog=13
+    - -XX:Tier2BackedgeNotifyFreqLog=19
 # Pricing gathers the gateways' calls into batches, so the tiers behind it need not wait.
 pricing: {nodes: 120, heap_mib: 256, turn_pause: 2ms, jvm_flags: *flags}
 ledger: {nodes: 60, heap_mib: 128, jvm_flags: *flags}

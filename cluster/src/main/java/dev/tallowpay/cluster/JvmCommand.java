@@ -76,9 +76,9 @@ final class JvmCommand {
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:ArchiveRelocationMode=0",
                 // With a trained profile, a method goes from C1's fast code to C2 at its first report to the JVM.
-                // Reporting after 2^16 calls, not 2^11, keeps C2 for the methods that will repay it.
-                "-XX:Tier2InvokeNotifyFreqLog=16",
-                "-XX:Tier2BackedgeNotifyFreqLog=19",
+                // Reporting after 2^14 calls, not 2^11, keeps C2 for the methods that will repay it.
+                "-XX:Tier2InvokeNotifyFreqLog=14",
+                "-XX:Tier2BackedgeNotifyFreqLog=17",
                 // What the training never ran, such as TLS, would wait 100 and 250 times as long as usual for each
                 // compiler.
                 "-XX:Tier0ProfileDelayFactor=1",

@@ -39,7 +39,19 @@ better in three pairs of four: 42,000 and 40,100 against 35,900 and 44,000 of 44
 When CPU is short, an inner tier that runs late is sent less. A gateway that runs late refuses late, and nobody can do it for it. So inner nodes run 5 steps nicer on a machine that has a gateway. Alone, 7 steps cut the gateway loops' wait from about 0.8 to
 0.6-0.8 s a second. With everything here and a gateway whose refusals had become cheaper, refusal p99 after the store's crash went from 130-200 ms to 10-60 ms; I did not separate the shares.
 
-Linux's autogroups share CPU by session before niceness counts, and `up` gives each node a session. Setting a group's niceness is limited to ten times a second for an ordinary user, which a thousand nodes cannot wait for, so that case is left as it is.
+Linux's autogroups share CPU by session before niceness counts, and `up` gives each node a session. At first we left that, since an ordinary user may set a group's niceness only ten times a second. Drills share one
+session, so they never showed the cost. The outside audit did: when all 15 nodes started at once, a cold gateway's loop ran for 30 to 40% of the time and waited for the rest.
+
+Now each nice node sets its own session's niceness in the background, and gives up after 5 s. Refusal p99 in ms in `audit/run --rounds kill-all blackout`, on four 8-core virtual machines, of which the last was much the slowest:
+
+| Inner nodes' sessions | First machine | Second | Third | Fourth |
+|---|---|---|---|---|
+| As the gateways' (on the second and third, with a rehearsal of up to 8 s, which did not help) | 145, 165, 162, 180 | 46, 87, 52, 201 | 158, 245, 200, 187 | 830, 1,284, 528, 1,702 |
+| Niceness 12, set by a wrapper | 58, 83 | 52, 55 | 98, 55 | 91, 47 |
+| Niceness 5, set by a wrapper | 33, 105 | 51, 138 | 28, 57 | 308, 185 |
+| **Niceness 5, set by the node** | 50, 62 | 7, 45, 31, 45 | 38, 20 | 98, 171 |
+
+Niceness 12 held every time, with two to five times the refusals and a slower recovery. It would also leave the store 7% of the weight of any other program on the machine, for good. We kept the 5 that drills have always had.
 
 ## Replicas out of step
 

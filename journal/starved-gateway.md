@@ -83,4 +83,4 @@ seed 6 had 155 ms: one gateway's refusals took up to 200 ms while two stores' di
 
 - The end of a `delay` frees up to two seconds of requests from the callers' send buffers, 15,000 to 25,000 for each gateway. Nothing marks them as a backlog, so all are refused, and half a slow core needs 80 to 140 ms for that.
 - Any stall of 100 to 200 ms at full load makes over a thousand slow refusals. That is too short to count as a pause.
-- When all 15 nodes of a machine start at once, the outside audit saw 141 ms, and 266 with a cold page cache, at a light load. The slow refusals of the second were all one gateway's, in its first 1.2 s. This was not traced.
+- A whole machine that starts at once starves its gateways too: see [cpu-priority.md](cpu-priority.md#gateways-before-inner-tiers).

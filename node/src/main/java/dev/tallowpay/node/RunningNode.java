@@ -48,6 +48,7 @@ final class RunningNode {
     }
 
     static RunningNode start(NodeConfig config, Assembly assembly) throws IOException {
+        Autogroup.matchNiceness();
         Roster roster = RosterFile.read(config.roster());
         Peer self = roster.tier(config.tier()).get(config.index());
         byte[] secret = Files.readAllBytes(config.linkSecret());

@@ -49,9 +49,9 @@ Now each nice node sets its own session's niceness in the background, and gives 
 | As the gateways' (on the second and third, with a rehearsal of up to 8 s, which did not help) | 145, 165, 162, 180 | 46, 87, 52, 201 | 158, 245, 200, 187 | 830, 1,284, 528, 1,702 |
 | Niceness 12, set by a wrapper | 58, 83 | 52, 55 | 98, 55 | 91, 47 |
 | Niceness 5, set by a wrapper | 33, 105 | 51, 138 | 28, 57 | 308, 185 |
-| **Niceness 5, set by the node** | 50, 62 | 7, 45, 31, 45 | 38, 20 | 98, 171 |
+| **Niceness 5, set by the node** | 50, 62, 122, 84 | 7, 45, 31, 45 | 38, 20, 31, 123 | 98, 171, 117, 149 |
 
-Niceness 12 held every time, with two to five times the refusals and a slower recovery. It would also leave the store 7% of the weight of any other program on the machine, for good. We kept the 5 that drills have always had.
+Niceness 12 held every time, with two to five times the refusals and a slower recovery. It would also leave the store 7% of the weight of any other program on the machine, for good. We kept the 5 that drills have always had, so the promise still breaks here: in 5 rounds of 16, where it was 13.
 
 ## Replicas out of step
 

@@ -68,3 +68,20 @@ A finer rule, or more shards than machines so that a slow one can lead fewer, is
 
 A search on twelve machines makes 50 million checkouts, nearly a fifth of them at one merchant. Reading that feed one page at a time had made us abandon a run on 0.2.0.
 The final read now asks for 16 pages at once, and took 20 s.
+
+## Every run
+
+Besides those above. A second number of machines only sent load. Every history that was checked had nothing lost, doubled or wrong.
+
+| Run | Build | Machines | Outcome |
+|---|---|---|---|
+| `capacity` | `9385449` | 12; 3 | Stopped while stepping down, at 319,000 and 87,000. |
+| `peak` | `9385449` | 12 + 3, all sending | Pass: p99 35 ms, 188 CPU-us a checkout. |
+| `capacity` | before `2e32237` | 12 + 3; 6 + 2; 3 + 1 | 325,000; 181,000; 121,000. Only the first was checked. |
+| `peak-zone-loss` | `f01e9c2` | 10 | Fail: refusal p99 118 ms. All the slow ones came in the first second, 41% from two gateways of one slow machine. Killing a third of each machine's processes was followed by network stalls of up to 110 ms. |
+| `peak-retail`; `peak-10s` | `f01e9c2` | 10 | Pass: p99 43 and 39 ms. |
+| `peak-zone-loss` | `f01e9c2` | 12 + 3 | Pass: p99 30 ms. |
+| `real-faults.yaml` | `f01e9c2` | 4 | Five promises held. Failed `warm_checkouts` (97.7%), which its nearly empty accounts could never pass; the file now has thresholds in its place. |
+| `capacity` | `fc80e79` | 12 + 3; 6 + 2; 3 + 1 | 113,000; 175,000; 102,000. Two machines that lost 16 and 24% of their CPU were then replaced. |
+| `capacity` | `fc80e79` | 3; 12 | 98,000; 110,000. The second's check was not read. |
+| The four `peak` scenarios | `bc1c6f2` | 12 + 3 | Pass. |

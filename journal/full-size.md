@@ -1,7 +1,7 @@
 # 250 processes on one machine
 
-**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. It was
-**not reached** in four tries. The last carries ten times what the third did with the same warm-up, and its figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
+**Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. After five tries it is
+reached in **two runs of three**; the figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
 machine, three for each row, taken in turn.
 
 ## First try: the harness fell over
@@ -94,6 +94,36 @@ was back within 2 s of the stall. At full size one run in three was clean before
 overloaded trial runs, all threads together never used more than 28 of the 32 cores and mostly 26, where the model's reached 22.5 of 24. So 32 cores gave
 about 1.17 times what 24 did, for 1.3 times the load. Whether the rest was idle, or lost to the kernel or to shared hardware threads, was not measured, and is the first
 thing to find out. After that: the apply thread, and teams of two.
+
+## Fifth try: it carries the load, and can still be knocked over
+
+With the waiting done at the gateways (8 ms there, 2 ms in pricing, none behind), longer queueing targets and cheaper settlement, a quiet machine holds 80,000/s at a p99
+of 38 ms with 8 cores idle. At `9385449` one run of three passed. The other two, whose cores waited 216 and 97 s for the host's against 17, gave 55,000 and 65,000 good answers a second
+at a p99 of 1.6 to 1.8 s.
+
+That state outlasts its cause. Twenty busy loops for 1.5 s bring it on, 16 s before the warm-up ends. Inner nodes then wait three or four times as long as they run, routes take that for stalls, leaders
+change, calls wait in sidings until they expire, and spare ledgers are called in and must compile. Refusals cost the gateways and the generator two more cores. One run each:
+
+| Scheduling | Good answers 16 to 24 s later, % of 80,000, for each 2 s | p99 in ms |
+|---|---|--:|
+| Generator at niceness 0, gateways 10, the rest 15 | 57, 71, 95, 110 | 198-1,902 |
+| The same again | 68, 77, 99, 88 | 512-1,820 |
+| Generator confined to four CPUs | 82, 73, 65, 91 | 178-1,779 |
+| Four loops in the generator, not eight | 81, 87, 89, 116 | 97-1,467 |
+| Generator at 10 | 106, 113, 115, 112 | 71-533 |
+| All nodes at 10 | 100, 116, 116, 116 | 45-163 |
+| All nodes at 3, on a busier host | 89, 93, 96, 99 | 1,025-1,336 |
+| All nodes at 3, `SCHED_BATCH` | 110, 109, 108, 107 | 38-47 |
+
+**Wrong guess.** Five cores stay idle while threads queue. I blamed the generator's eight heavy loops for keeping the balancer off their CPUs. But every CPU is idle for a sixth of the
+time, wherever the generator runs. That is still unexplained.
+
+**Choice.** `SCHED_BATCH` on a machine with over 100 nodes, with the niceness as it was: equal niceness broke the bound on amplification on [`thousand`](thousand.md). That combination was first run in the final
+measurement, without busy loops. All three runs were clean before the stall, and one fell into the same state under the retries after it. Against one pass of three before, on a noisier host, that
+does not establish a gain.
+
+**What to try next.** Admit retries only while queues are short, since they are the sixth that tips the machine over. Keep calls off cold spares when every peer is slow. Applying commands
+is still the largest cost, at 6 to 7 cores.
 
 ## The same load on `compact`
 

@@ -14,8 +14,12 @@ The figures that stand are in [performance.md](../docs/performance.md).
 | Links that rest, teams of 12 | 24 | 174 s | 1,700 to 1,900 good of 3,000/s, p50 1 s |
 | Teams of 4; `up` resumes its probes | 24 | 51 s | 770 to 950 good of 1,500/s, p50 1 s |
 | Relays on the lanes' first ledgers; slower digests | 32, idle | 51 s, 48 s | Capacity 666/s, at 27 CPU-ms a checkout |
+| Rounds 20 ms apart, fewer parcels, quieter gateways (`9385449`) | 32, idle | 49 s | Capacity 174/s, p99 47 ms |
+| The search's trickle capped; rounds 13 ms apart; no pause in ledgers and stores | 32, idle | 53 s | Capacity 5,200/s, at 4.5 CPU-ms |
+| `SCHED_BATCH` (`adeeea1`) | 32, idle | 46 s | Capacity 6,500/s, at 3.6 CPU-ms |
 
-One run each. So 0.1.0 was mostly short of cores, and the gain in capacity is not established; what fell is the CPU spent.
+One run each. The capacities of 666 and 174 say little about the cluster: between trials the search sent 100 requests a second to each gateway, which here is 16,000, so every trial
+followed an overload. The trickle is now at most the trial's rate. How much of the rise is due to that was not measured apart.
 
 ## What we learned
 
@@ -32,12 +36,29 @@ One run each. So 0.1.0 was mostly short of cores, and the gain in capacity is no
 
 ## Why the stall fails
 
-At 466 a second, each of the 6,400 pairs of gateway and shard sees one call in 14 s. A gateway needs eight unanswered calls on a route to see a stall, so it
-sees none; 14% of the attempts timed out. Retries are funded by each gateway's own first attempts, three a second. Only 86% of the
-stalled checkouts finished, and the gateways saw 1.24x. The tiers behind them, where the traffic meets, stayed at 1.16x. Before the stall 1.4% of the
-checkouts were not answered well, with a p99 of 27 ms; the cause was not traced.
+**At a few hundred a second** (0.2.0 at 466, `9385449` at 120) a route is too quiet to see a stall, and a gateway's own first attempts are too few to fund its retries. 82 to 89% of the stalled
+checkouts finished.
+
+**At thousands a second** the machine is the limit. An idle cluster takes 10 cores and one at capacity 24, so 70% of the rate needs about 20, once warm. The search's own first trials show how slowly
+1,000 JVMs get there: 2,000/s fails twice, and is held a few trials later. A drill has 15 s. The cluster falls behind, leaders change, spare ledgers compile, and the backlog of retries is still there when the stall
+comes. Refusing is no cheaper than serving: with every ledger frozen the gateways take 10 cores, probably to tell each other of unanswered keys.
+
+At 3,700/s, one run each unless a range is given:
+
+| Scheduling | Applied before the stall | Stalled checkouts finished | Refusal p99 in ms | Worst amplification |
+|---|--:|--:|--:|--:|
+| Generator at niceness 0, gateways 10, the rest 15; three runs | 49-72% | 14-15% | 117-197 | 1.14-1.17 |
+| Generator confined to two CPUs | 71% | 21% | 93 | 1.15 |
+| Two loops in the generator | 85% | 20% | 92 | 1.18 |
+| Generator at 10 | 97% | 49% | 87 | 1.17 |
+| All nodes at 10, on a busier host | 82% | 23% | 136 | **1.27** |
+| All nodes at 3 | over 99% | 90% | 48 | **1.22**, with a stalled generator |
+| All nodes at 3, `SCHED_BATCH` | over 99% | 99.3% | 78 | **1.28** |
+
+The last row cut the gateways' wait for a CPU from 71 core-seconds a second to 8. But gateways without priority let a bunch through, and a promise comes before a threshold, so only the batch policy
+was kept. It raised capacity by a quarter, the drill's rate rose with it, and the drill fails as before.
 
 ## What to try next
 
-Judge stalls and fund retries by lane, or by row of gateways, where a route is too quiet to judge alone. Let a gateway sleep until input comes, and
-date it by the kernel's time stamp. Let one ledger carry all quiet outboxes, so that one delivery serves 40 streams.
+Spread the news of unanswered keys more cheaply. Rehearse the working nodes of the inner tiers before `up` returns. Let a leader that is only short of CPU keep its lead. Refusals need
+a p99 of 20 ms, and took 28 to 31 even at 120 a second.

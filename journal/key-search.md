@@ -40,4 +40,4 @@ the filters outgrow the cache. Merging depends on where a run happens to end, so
 
 ## What is left
 
-A capacity search lasts about a minute, on a new store, and so sees almost no merging. What a store can carry for an hour is lower.
+A capacity search lasts about a minute, on a new store, and so sees almost no merging. What a store can carry for an hour is lower. [full-store.md](full-store.md) goes on from here.

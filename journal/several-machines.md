@@ -74,7 +74,7 @@ Memory had seemed to grow without end at 12 million keys. That was a 2 GiB heap 
 The full store answered as much as the nearly empty one, yet its search ended at 17,400 for 49,200. I first put that down to the network. Alternating runs at one rate on the kept data said otherwise: the
 medians are close, but only the full store has spikes, in 16 of 44 windows. Two suspects remain. The machines cached 10 GiB of their 14, and a head that is not cached is read from disk on the thread that applies the log.
 And a merge of everything, which comes each time the data has grown by about 1.7 times, takes two cores; on one machine at 30,000 a second, merges raised p99 from 25 ms to 35-52. Fetching heads before their entry is committed
-is the next thing to try.
+seemed the next thing to try; [full-store.md](full-store.md) has what was done instead.
 
 ## A hot merchant
 

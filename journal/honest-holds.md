@@ -12,7 +12,7 @@ A hold keeps traffic near its usual rate after a silence. If that rate is too lo
 | A hiccup during a climb used the median of seconds ago | The rate is the higher of the median and the last two seconds |
 | A gateway that was behind did not count what it refused unread, and took it for missing | It counts them |
 
-That run's record was not kept, so we do not know which of these it met. Afterwards its scenario recovered within 0.5 s on each of 18 seeds.
+That run's record was not kept, so we do not know which of these it met. Afterwards its scenario recovered within 0.5 s on each of 18 seeds, on two builds.
 
 ## Growth or backlog
 

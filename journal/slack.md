@@ -35,10 +35,14 @@ So the bound costs six or seven points of finished calls there.
 A gateway cannot stop these attempts: they count as they are sent. The client can, because it knows that its connection took as long as a resent SYN. A shorter limit on connecting would do the same, but would
 shut out a device on a slow link for good. So the client sends nothing on that connection, asks for room, and then sends however long connecting takes. With its callers rewritten from the docs, the audit measured 1.173 and 1.179.
 
+It is not a whole cure. In one of 17 plays of a healed cut the gateways got 1.323: the gateway that was back was busy with its backlog, did not reply within twice its neighbour's time, and 210 callers
+failed over on top of the new ones. A longer wait for that reply is the obvious next step, and has not been tried.
+
 ## Wrong guesses
 
 - **"Never end a hold by count while the link may be slow."** That cured the delay, and refused 3,797 requests of an honest rise where the test allows 400. The cause was the rate: at 300 a second its median is off by
   more than the 2.5% that the count allowed for. The allowance now grows as traffic thins.
+- **"A starved ledger's refusals are slow because they wait for the end of its turn."** Sending each at once showed no clear gain in five pairs of runs, on machines too full to tell. It was not kept.
 - **"Forty storms are enough."** They had two faults and 2,000 calls a second or more. Of 1,500 with up to three faults and 150 calls a second or more at each gateway, 19 failed. Eight still do.
 
 ## What is still open

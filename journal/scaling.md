@@ -86,3 +86,4 @@ Besides those above. A second number of machines only sent load. Every history t
 | `capacity` | `fc80e79` | 3; 12 | 98,000; 110,000. |
 | The four `peak` scenarios | `bc1c6f2` | 12 + 3 | Pass. |
 | `capacity` | `bc1c6f2` | 12 + 3; 6 + 1; 3 + 1 | 269,000; 129,000; 80,000. |
+| `real-faults.yaml` | `bc1c6f2` | 4 | Pass. |

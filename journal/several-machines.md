@@ -2,7 +2,7 @@
 
 **Problem.** One machine could not carry the 250 processes of `tallowpay` at the peak ([full-size.md](full-size.md)), and no fault had
 yet been inflicted on a real machine. The figures that stand are in [performance-cluster.md](../docs/performance-cluster.md), which
-also describes the machines. This is how they came about.
+also describes the machines. This is the work up to 0.2.0, and [scaling.md](scaling.md) what followed.
 
 ## Few processes or many
 

@@ -52,11 +52,7 @@ Besides the documented runs, one went from 0.2.0 to `4f7c2b3`, back, and forward
 
 ## It can fail
 
-| Defect | Round | Money writes and events that did not match |
-|---|---|---|
-| `no-sync` | `power-loss` | 3,711 of 15,150 |
-| `no-key-check` | `ledger-stall` | 747 of 16,740 |
-| `trust-own-disk` | `lost-disks` | 1,471 of 21,136 |
+The results with planted defects are in [the audit's page](../docs/audit.md#broken-builds). With `no-key-check`, the old keys found 95% of their returns wrong.
 
 The later checks were tried on a real record with seven answers altered, such as a gap in a polled page, a decline without cause and a
 ticket beyond the caller's patience. Each was reported, in its own row.
@@ -91,11 +87,11 @@ Before release 0.3.0 it found these, and again no wrong answer:
 
 | Fault | Measured |
 |---|---|
-| Callers with no open connection arrived together when a cut healed. | 1.42 to 1.83 at the gateways; under 1.18 with the client's rule for a connection that had to wait |
+| Callers with no open connection arrived together when a cut healed. | 1.42 to 1.83 at the gateways; with the client's rule for a connection that had to wait, under 1.2 in 15 runs of 16, and 1.32 in one |
 | A gateway's record of its usual rate did not outlast a power cut, so it held nothing back afterwards. | 1.42 at pricing on three machines; 1.06 after "Let the usual rate outlast a power cut" |
 | Honest callers were refused as a hog arrived, and about 1% of them for as long as it stayed. | 98.8% and 98.96% good. The second was a shared counter. |
 | A batch job's refused requests, sent again with no other traffic, passed at 4 a second for as long as it kept trying. | 155,278 reads still waiting after 120 s on an idle cluster. They are now forgotten within 90 s. |
-| Gateways refuse slowly when every node of the machine starts at once. | Refusal p99 of 141 and 266 ms |
+| Gateways refuse slowly when every node of the machine starts at once. | Refusal p99 of up to 312 ms. Not mended. |
 
 ## Wrong guesses
 

@@ -1,9 +1,11 @@
 package dev.tallowpay.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
@@ -38,12 +40,19 @@ final class Autogroup {
             try {
                 OptionalInt niceness = nicenessOfOwnSession(Files.readString(process.resolve("stat")));
                 if (niceness.isPresent()) {
-                    Files.writeString(group, Integer.toString(niceness.getAsInt()), StandardOpenOption.WRITE);
+                    write(group, niceness.getAsInt());
                 }
                 return;
             } catch (IOException notOurTurn) {
                 LockSupport.parkNanos(TURN.toNanos());
             }
+        }
+    }
+
+    /** Not through {@link Files}, which turns the kernel's "try again" into an unchecked exception. */
+    private static void write(Path group, int niceness) throws IOException {
+        try (var out = new FileOutputStream(group.toFile())) {
+            out.write(Integer.toString(niceness).getBytes(US_ASCII));
         }
     }
 

@@ -16,4 +16,9 @@ public interface ConcurrencyLimit {
 
     /** A stall ended. Samples from before it say nothing about now. */
     void resume(long now);
+
+    /** The same as {@link #resume}, after a stall in which the dependency was gone, and so is likely to be cold. */
+    default void resumeCold(long now) {
+        resume(now);
+    }
 }

@@ -16,6 +16,7 @@ public final class Gate {
     private final FairShare fairShare;
     private int inFlight;
     private boolean inStall;
+    private boolean goneInStall;
 
     /** Advances when a stall ends, which writes off the calls that were caught in it. */
     private int epoch;
@@ -118,7 +119,16 @@ public final class Gate {
         epoch++;
         inFlight = 0;
         fairShare.clear();
-        limit.resume(now);
+        if (goneInStall) {
+            limit.resumeCold(now);
+        } else {
+            limit.resume(now);
+        }
+        goneInStall = false;
+    }
+
+    private synchronized void noteGone() {
+        goneInStall |= inStall;
     }
 
     /** Room for one call. Report how it ended; only the first report counts. */
@@ -151,6 +161,12 @@ public final class Gate {
         /** The dependency is working, but turned this call away. */
         public void shed() {
             end(this, true, -1);
+        }
+
+        /** Nobody was there to take the call. */
+        public void foundNobody() {
+            noteGone();
+            failed();
         }
 
         /** The call timed out, or could not reach the dependency. */

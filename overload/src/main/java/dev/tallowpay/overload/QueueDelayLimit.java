@@ -29,10 +29,18 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     /** A window that holds a hiccup, or the draining after a cut, shows far less than is possible. So a cut counts on half the throughput of this long before. */
     private static final double RECENT_NANOS = 0.5e9;
 
+    /** A cold dependency falls behind, and then passes on all that it holds at once. This much fits in the place of retries. */
+    private static final double COLD_HOLDS_NANOS = 100e6;
+
+    private static final double COLD_LEAST_LIMIT = 64;
+    private static final long COLD_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final double usualTargetNanos;
     private final @Nullable Swamping swamping;
     private double limit = CALM_LIMIT;
     private double recentPerNano;
+    private double coldLimit = Double.POSITIVE_INFINITY;
+    private long coldUntil;
     private int windowsOverTarget;
     private int calmWindows = CALM;
 
@@ -56,12 +64,13 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
 
     @Override
     public double current() {
-        return limit;
+        return Math.min(limit, coldLimit);
     }
 
     @Override
     public void reached() {
-        refused++;
+        // While the cold limit binds, refusals are no reason to raise the other.
+        refused += coldLimit < limit ? 0 : 1;
     }
 
     @Override
@@ -71,7 +80,19 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     }
 
     @Override
+    public void resumeCold(long now) {
+        resume(now);
+        if (recentPerNano > 0 && Double.isInfinite(coldLimit)) {
+            coldLimit = Math.max(COLD_LEAST_LIMIT, recentPerNano * COLD_HOLDS_NANOS);
+            coldUntil = now + COLD_NANOS;
+        }
+    }
+
+    @Override
     public void sample(long now, int weight, long latencyNanos, long queuedNanos) {
+        if (now - coldUntil >= 0) {
+            coldLimit = Double.POSITIVE_INFINITY;
+        }
         samples++;
         weights += weight;
         latencySum += (double) weight * latencyNanos;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueueDelayLimitTest extends LimitBehaviour {
     @Override
@@ -44,6 +46,26 @@ class QueueDelayLimitTest extends LimitBehaviour {
             assertThat(gate.enter(Claim.ANONYMOUS, false)).isInstanceOf(Gate.Permit.class);
         }
         assertThat(gate.inFlight() - held).isGreaterThan((int) (0.9 * gate.limit()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyADependencyThatWasGoneIsHeldToATenthOfASecondForAWhile(boolean gone) {
+        Gate gate = rig.gates(Rig.TARGET).get(0);
+        rig.send(List.of(gate), rig.backend(8000, 0.005), t -> t < 5 || t > 6 ? 4000 : 1, Claim.ANONYMOUS);
+        for (int probe = 0; probe < 100; probe++) {
+            rig.time.runUntil(5.01 + probe / 200.0);
+            if (gate.enter(Claim.ANONYMOUS, false) instanceof Gate.Permit permit) {
+                Runnable end = gone ? permit::foundNobody : permit::failed;
+                end.run();
+            }
+        }
+        assertThat(gate.stalled()).isTrue();
+
+        rig.time.runUntil(8);
+        assertThat(gate.limit()).isBetween(gone ? 360.0 : 1024.0, gone ? 440.0 : 1100.0);
+        rig.time.runUntil(10);
+        assertThat(gate.limit()).isGreaterThanOrEqualTo(1024);
     }
 
     @Test

@@ -27,7 +27,7 @@ public final class CoordinatedPolicy implements Policy {
             metrics = new GateMetrics(node.metrics());
         }
         metrics.watch(to, flow, shard, gate);
-        return new GatedRoute(gate, wire);
+        return new GatedRoute(gate, wire, node.self().tier() == Tier.GATEWAY);
     }
 
     @Override

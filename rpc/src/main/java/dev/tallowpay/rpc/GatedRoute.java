@@ -5,8 +5,12 @@ import dev.tallowpay.overload.Gate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a {@link Gate} in front of a route, and tells it how each call ended. */
-record GatedRoute(Gate gate, Service wire) implements Service {
+/**
+ * Puts a {@link Gate} in front of a route, and tells it how each call ended.
+ *
+ * @param atEdge only there is a route's traffic steady enough to say how much a restarted tier may be given
+ */
+record GatedRoute(Gate gate, Service wire, boolean atEdge) implements Service {
     private static final Reply STALLED = new Reply.Refused(Cause.STALLED);
     private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
     private static final Reply UNFAIR = new Reply.Refused(Cause.UNFAIR);
@@ -41,6 +45,7 @@ record GatedRoute(Gate gate, Service wire) implements Service {
                 case Reply.Answer _ -> permit.answered(feedback.queuedNanos() - queuedBefore);
                 case Reply.Refused(Cause cause)
                 when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET -> permit.shed();
+                case Reply.Refused(Cause cause) when atEdge && cause == Cause.UNAVAILABLE -> permit.foundNobody();
                 default -> permit.failed();
             }
             done.accept(reply);

@@ -36,7 +36,7 @@ No history of these was checked. Two half-hour drills that shared one machine al
 ## Wrong guesses
 
 - That a merge needs room for one copy of its input. Since it keeps pace with the flushes, they write as much again meanwhile. It now asks for two. Replicas that share a disk can still fill it between them.
-- That reading filters ahead would cure the slow first 20 s on an empty page cache. Three of the four later runs that were looked at still had a p99 of 280 to 700 ms there, while the applying threads read little from disk. The cause was not found.
+- That reading filters ahead would cure the slow first 20 s on an empty page cache. Four of the five last runs still had a p99 of 280 to 700 ms there, while the applying threads read little from disk. The cause was not found.
 - That RocksDB deletes a merge's input when the merge ends. If a read is under way just then, the files stay until the next merge.
 
 ## What is left

@@ -1,7 +1,5 @@
 # A cold pricing tier passes on a bunch
 
-This is an open fault, found too late to mend and measure in 0.3.0.
-
 ## What was seen
 
 `cold-restart` kills every pricing node for 4 s at 70% of capacity. It passed on three seeds in 0.2.0. Now, on `small` and three 8-core virtual machines, one for each seed:
@@ -15,6 +13,19 @@ The gateways and pricing stayed under 1.18. Within 200 ms of its return the tier
 median. Then it catches up: for some tenths of a second the ledgers get up to 50,000 calls a second, on a base of 28,000 to 32,000. Refusals do not rise meanwhile, so few retries [give their place](bunched-calls.md) to the late calls.
 
 We did not bisect. Three changes since 0.2.0 fit: gateways queue for 200 ms before they shed, a new peer earns its calls faster, and only fresh retries make room for a hiccup.
+
+## Options
+
+A restarted tier gathered about 240 ms of calls, in sockets, in waits for prices and for a CPU, and over two hops. No one node saw a wait long enough for its siding, and displacing every retry makes room for only 170 ms.
+
+| Option | |
+|---|---|
+| Go back to shedding at 40 ms | Not built; see [deep-queue.md](deep-queue.md) for what that costs. |
+| Pace what each inner node sends | Not built. A cold node knows no usual rate, and held calls fill the limits above it. |
+| A short limit after every stall | Not built. A tier that was only frozen is warm, and a hiccup would cost it refusals. |
+| **After a stall in which nobody was there, gateways allow 100 ms of their former traffic in flight, for 3 s** | 1.178 to 1.190 in six runs on three machines; recovery in 0.6 to 4.0 s. |
+
+The price is refusals in those seconds: 82 to 97% of the checkouts that met the fault finished. Those six runs also limited inner nodes, which was taken out again: a node that works in shifts has no steady rate to go by.
 
 ## The rest of the pass at `bc1c6f2`
 

@@ -69,7 +69,26 @@ Two passes of release 0.2.0, with the 15 s warm-up, a stricter checker and other
 | All five promises | not counted | 107 |
 
 The first pass showed that the [store slows as it fills](key-search.md). Why the second was so much worse before its first fault is not known. Between them each tier's compiler got a quarter of the CPUs
-of its own, among other changes, and the machines had become slower and less steady. It is the first thing to look at next.
+of its own, among other changes, and the machines had become slower and less steady. It turned out to be two things: [shedding at 40 ms](deep-queue.md), and [compiling late](compiling.md).
+
+Two passes of release 0.3.0, on 28 machines at once with four cases each. Between them C2 began to start sooner, a tier that comes back cold got a short limit, and inner nodes' niceness was made to count under `up`.
+
+| | `bc1c6f2` | `dea0085` |
+|---|--:|--:|
+| Checkouts a second | 18,000-52,000 | 11,000-73,000 |
+| Drills that failed `warm_checkouts`, of 28 | 10 | 1 |
+| `amplification` | 110, both after pricing crashed | 112 |
+| Goodput back within 15 s | 111 | 111 |
+| Refusal p99 within 100 ms | 102 | 106 |
+| Single faults that missed their recovery goal, of 92 | 6 | 8 |
+| Cases with the verdict `pass` | 65 | 103 |
+| All five promises | 100 | 106 |
+
+Starved pricing broke the refusals' p99 in both passes, at both lengths, so that is no noise. Most of those refusals are `retry_budget` and `stalled`; we think that they were decided in time by a node that then got no CPU to send them.
+Only the gateway could mend that, by sending such a call again, which we have not built. The rest moves with the machines.
+
+Partial passes before these ran at up to 84,000 a second and found [the cap on settlement](settlement-relay.md) and [the sidings' overflow](late-refusals.md). One chain of 13 cases never recovered at all; it had the first
+of those faults, and probably a machine that had slowed.
 
 ## The warm-ups were put back
 

@@ -94,3 +94,9 @@ of those faults, and probably a machine that had slowed.
 
 The default went from 15 to 30 s, and that of `peak` from 60 to 130 s, after runs that failed. That made the drills easier and the
 system no better, so both are back at their first values. The figures above were not measured again.
+
+## Scenario runs on the way to 0.3.0 that failed
+
+On `f01e9c2`, one seed each on one machine: `grey-node` ([four slow refusals](late-refusals.md#four-slow-refusals-of-fifty)); then `partition` (never recovered), `zone-loss` and `supervised` (76% and 47% applied before
+the fault) and `hot-merchant` (99.2% good before it). A fixed loop on that machine took twice its usual time when we looked, and the next search found well under half of the earlier capacity.
+On other builds `ledger-stall` twice finished only 98.5% and 96.5%, and `all-gateways-silent` once took 2.1 s to recover, each with a p99 over 115 ms before the fault.

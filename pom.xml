@@ -9,28 +9,28 @@
   <description>A checkout platform on which a short stall stays a short blip.</description>
 
   <modules>
-    <module>overload</module>
-    <module>client</module>
-    <module>adapters/grpc</module>
-    <module>adapters/http</module>
-    <module>adapters/micrometer</module>
-    <module>adapters/servlet</module>
-    <module>rpc</module>
-    <module>files</module>
-    <module>raft</module>
-    <module>store-api</module>
-    <module>store</module>
-    <module>domain</module>
-    <module>ledger</module>
-    <module>pricing</module>
-    <module>tier-tests</module>
-    <module>gateway</module>
-    <module>node</module>
-    <module>cluster</module>
-    <module>policies</module>
-    <module>harness</module>
-    <module>cli</module>
-    <module>system-tests</module>
+    <module>library/overload</module>
+    <module>platform/client</module>
+    <module>library/adapters/grpc</module>
+    <module>library/adapters/http</module>
+    <module>library/adapters/micrometer</module>
+    <module>library/adapters/servlet</module>
+    <module>platform/rpc</module>
+    <module>platform/files</module>
+    <module>platform/raft</module>
+    <module>platform/store-api</module>
+    <module>platform/store</module>
+    <module>platform/domain</module>
+    <module>platform/ledger</module>
+    <module>platform/pricing</module>
+    <module>platform/tier-tests</module>
+    <module>platform/gateway</module>
+    <module>platform/node</module>
+    <module>platform/cluster</module>
+    <module>harness/policies</module>
+    <module>harness/drills</module>
+    <module>platform/cli</module>
+    <module>platform/system-tests</module>
   </modules>
 
   <properties>

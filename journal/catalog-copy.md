@@ -72,5 +72,5 @@ overload control. Spreading prices through the ledgers' relay would make quotes 
 On an otherwise idle `small` cluster, over 12 price changes, the last quote at the old price was sent 116 to 681 ms after
 the change was acknowledged.
 
-To run the experiment, build with `mvn -pl tier-tests -am test-compile` and start `dev.tallowpay.tiers.ColdCopyExperiment`
+To run the experiment, build with `mvn -pl platform/tier-tests -am test-compile` and start `dev.tallowpay.tiers.ColdCopyExperiment`
 on that module's test class path. It takes about 20 s.

@@ -42,7 +42,7 @@ When CPU is short, an inner tier that runs late is sent less. A gateway that run
 Linux's autogroups share CPU by session before niceness counts, and `up` gives each node a session. At first we left that, since an ordinary user may set a group's niceness only ten times a second. Drills share one
 session, so they never showed the cost. The outside audit did: when all 15 nodes started at once, a cold gateway's loop ran for 30 to 40% of the time and waited for the rest.
 
-Now each nice node sets its own session's niceness in the background, and gives up after 5 s. Refusal p99 in ms in `audit/run --rounds kill-all blackout`, on four 8-core virtual machines, of which the last was much the slowest:
+Now each nice node sets its own session's niceness in the background, and gives up after 5 s. Refusal p99 in ms in `harness/audit/run --rounds kill-all blackout`, on four 8-core virtual machines, of which the last was much the slowest:
 
 | Inner nodes' sessions | First machine | Second | Third | Fourth |
 |---|---|---|---|---|

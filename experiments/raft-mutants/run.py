@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-RAFT = Path(__file__).resolve().parents[2] / "raft"
+RAFT = Path(__file__).resolve().parents[2] / "platform/raft"
 JDK = Path(os.environ["JAVA_HOME"]) / "bin"
 MUTANTS = {
     "none": ("Raft", "", ""),
@@ -40,8 +40,8 @@ class Count {
 
 with tempfile.TemporaryDirectory() as scratch:
     jars = Path(scratch, "jars")
-    subprocess.run(["mvn", "-q", "-B", "-pl", "raft", "-am", "test-compile", "dependency:build-classpath",
-                    f"-Dmdep.outputFile={jars}"], cwd=RAFT.parent, check=True)
+    subprocess.run(["mvn", "-q", "-B", "-pl", "platform/raft", "-am", "test-compile", "dependency:build-classpath",
+                    f"-Dmdep.outputFile={jars}"], cwd=RAFT.parents[1], check=True)
     built = f"{RAFT}/target/classes:{RAFT}/target/test-classes:{jars.read_text()}"
     for name in sys.argv[2:] or MUTANTS:
         file, right, wrong = MUTANTS[name]

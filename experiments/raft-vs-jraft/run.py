@@ -32,7 +32,7 @@ def build():
     TARGET.mkdir(exist_ok=True)
     resolve = ["mvn", "-q", "-B", "dependency:build-classpath"]
     subprocess.run([*resolve, f"-Dmdep.outputFile={TARGET}/theirs.jars"], cwd=HERE, check=True)
-    subprocess.run([*resolve[:3], "-pl", "store", "-am", "-DskipTests", "package", resolve[3],
+    subprocess.run([*resolve[:3], "-pl", "platform/store", "-am", "-DskipTests", "package", resolve[3],
                     f"-Dmdep.outputFile={TARGET}/ours.jars"], cwd=ROOT, check=True)
     for main in ("Ours", "Theirs"):
         sources = [HERE / "src/Load.java", HERE / f"src/{main}.java"]
@@ -41,7 +41,7 @@ def build():
 
 def class_path(main):
     theirs = (TARGET / "theirs.jars").read_text().split(":")
-    ours = [str(ROOT / "store/target/classes"), *(TARGET / "ours.jars").read_text().split(":"),
+    ours = [str(ROOT / "platform/store/target/classes"), *(TARGET / "ours.jars").read_text().split(":"),
             *(jar for jar in theirs if "HdrHistogram" in jar)]
     # CLASSPATH comes first, so that a changed class can be tried without rebuilding.
     return ":".join([os.environ.get("CLASSPATH", str(TARGET)), str(TARGET / "classes"), *(ours if main == "Ours" else theirs)])

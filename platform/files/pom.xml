@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallowpay</groupId>
+    <artifactId>tallowpay</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tallowpay-files</artifactId>
+  <description>Syncing, copying and deleting folders, for the nodes and for the tools that run them.</description>
+</project>

@@ -118,6 +118,12 @@ final class Database implements AutoCloseable {
         }
     }
 
+    List<Path> files() {
+        return db.getLiveFilesMetaData().stream()
+                .map(file -> Path.of(file.path(), file.fileName()))
+                .toList();
+    }
+
     long sizeBytes() {
         try {
             return db.getLongProperty("rocksdb.live-sst-files-size");

@@ -26,8 +26,9 @@ final class Format {
                     "the data is in format %d, and this build reads format %d".formatted(record.getFormat(), VERSION));
         }
         if (record.getShard() != id.number() || record.getShards() != id.shards()) {
-            throw new IOException("the data is of shard %d of %d, but the topology makes this node shard %d of %d"
-                    .formatted(record.getShard(), record.getShards(), id.number(), id.shards()));
+            throw new OtherShardException(
+                    "the data is of shard %d of %d, but the topology makes this node shard %d of %d"
+                            .formatted(record.getShard(), record.getShards(), id.number(), id.shards()));
         }
         return record;
     }

@@ -22,11 +22,22 @@ final class KeyLoader implements AutoCloseable {
         this.hashes = hashes;
         this.filter = filter;
         if (!hashes.isWhole()) {
-            thread.execute(this::readKeys);
+            thread.execute(() -> load(this::readKeys));
         } else if (filter.isUsefulWith(hashes.count())) {
-            thread.execute(this::readHashes);
+            thread.execute(() -> load(this::readHashes));
         }
         thread.shutdown();
+    }
+
+    /** A filter that is not loaded passes every key on, so damage can be left for the scrub to find and repair. */
+    private static void load(Runnable read) {
+        try {
+            read.run();
+        } catch (StorageException e) {
+            if (!StateFiles.isDamage(e)) {
+                throw e;
+            }
+        }
     }
 
     private void readHashes() {

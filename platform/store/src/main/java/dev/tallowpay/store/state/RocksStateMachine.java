@@ -114,6 +114,11 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
+    public List<Path> files() {
+        return opened().database().files();
+    }
+
+    @Override
     public long checkpoint(Path target) throws IOException {
         opened().flusher().flushAll();
         opened.database().checkpoint(target);

@@ -55,6 +55,9 @@ public interface StateMachine extends AutoCloseable {
     /** The log up to this index is not needed after a crash. It follows the applied index by seconds. */
     long durableIndex();
 
+    /** The finished files that hold the state now, for {@link StateFiles#verify}. Any may be deleted later. */
+    List<Path> files();
+
     /**
      * Writes the state into a new folder on the same file system, as a flat set of files, most of them
      * hard links. It blocks until everything applied is flushed.

@@ -1,0 +1,63 @@
+package dev.tallowpay.store.state;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
+
+/** What can be said of a state's files without opening the state. Any thread may ask. */
+public final class StateFiles {
+    /** With a limit, opening a database reads only a few of its table files. */
+    private static final int OPEN_FILES = 32;
+
+    private StateFiles() {}
+
+    /** The flat folder that the state in {@code root} would open, which is what a checkpoint replaces. */
+    public static Path live(Path root) {
+        Path replacement = root.resolve("replacement");
+        return Files.exists(replacement) ? replacement : root.resolve("db");
+    }
+
+    /** Checks every block of a finished file against its checksum. A file that has none passes. */
+    public static void verify(Path file) throws IOException {
+        if (!file.toString().endsWith(".sst")) {
+            return;
+        }
+        RocksDB.loadLibrary();
+        try (Options options = new Options();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Checks a checkpoint's list of its files, which a running database never reads again. */
+    public static void verifyListing(Path checkpoint) throws IOException {
+        RocksDB.loadLibrary();
+        try (Options options = new Options()) {
+            options.setCompactionStyle(CompactionStyle.UNIVERSAL)
+                    .setNumLevels(SortedRun.LEVELS)
+                    .setMaxOpenFiles(OPEN_FILES);
+            RocksDB.openReadOnly(options, checkpoint.toString()).close();
+        } catch (RocksDBException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Whether a failure means that stored bytes are wrong, and not that the disk is full, locked or forbidden. */
+    public static boolean isDamage(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof RocksDBException rocks
+                        && rocks.getStatus() != null
+                        && rocks.getStatus().getCode() == Status.Code.Corruption);
+    }
+}

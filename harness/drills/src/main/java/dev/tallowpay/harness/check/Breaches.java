@@ -12,6 +12,8 @@ final class Breaches {
     enum Rule {
         DURABLE_ONCE,
         REFUSAL_FINAL,
+        /** Part of the same promise. Unlike the others, it can be broken by a harness that is in trouble itself. */
+        TIMELY_CLOSE,
         /** Any other answer that the API does not allow. */
         RIGHT_ANSWERS,
         /** Part of the recovery promise. */

@@ -7,7 +7,6 @@ import dev.tallowpay.harness.check.Slice.Choice;
 import dev.tallowpay.harness.history.DrillLog;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.LoadLog;
-import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.policies.record.WorkLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,13 +20,6 @@ import java.util.stream.Stream;
 
 /** Judges a run from its record alone: the history, the nodes' counts and the fault log. */
 public final class Checker {
-    /**
-     * Latency counts from the planned start, so a late generator can only make it look worse. What a lag can
-     * fake is the shape of the traffic, and that is judged in windows of a second.
-     */
-    private static final double LAG_P99_LIMIT_MS = 250;
-
-    private static final double LAG_LIMIT_MS = 1_000;
     private static final double LEAST_WARM_APPLIED_SHARE = 0.99;
 
     private final RunRecord run;
@@ -36,6 +28,7 @@ public final class Checker {
     private final Choice all;
     private final Breaches breaches = new Breaches();
     private final Tally tally;
+    private final Validity validity;
     private final WorkLog work;
     private final Delays delays;
     private final ExpiredWork expiredWork;
@@ -49,10 +42,9 @@ public final class Checker {
         Recovery.choices(run).forEach(choices::add);
         run.drill().thresholds().forEach(threshold -> choices.add(Thresholds.choice(threshold, run)));
 
-        work = WorkLog.read(
-                run.parts().stream().map(Part::nodes).toList(),
-                run.load().startNanos(),
-                Timeline.steps(run) * Steps.BUCKETS_PER_STEP);
+        NodeRecords records = new NodeRecords(run);
+        validity = new Validity(run, records);
+        work = WorkLog.read(records.intact, run.load().startNanos(), Timeline.steps(run) * Steps.BUCKETS_PER_STEP);
         delays = new Delays(run);
         expiredWork = new ExpiredWork(run, work, delays);
         tally = Passes.run(run, delays, choices, breaches, expiredWork);
@@ -76,22 +68,23 @@ public final class Checker {
         Evidence evidence = new Evidence(run, cases);
         Safety safety = new Safety(run, tally, breaches, evidence);
 
+        Finding recovered = recovery.finding(breaches, evidence);
         List<Finding> findings = new ArrayList<>(List.of(
                 safety.durableOnce(),
-                safety.refusalFinal(),
-                amplification.finding(),
-                expiredWork.finding(evidence),
-                recovery.finding(breaches, evidence)));
+                safety.refusalFinal(validity),
+                validity.ofWork(amplification.finding()),
+                validity.ofWork(expiredWork.finding(evidence)),
+                breaches.count(Rule.HINTS) > 0 ? recovered : validity.ofFaults(recovered)));
         Map<String, Status> promises = new LinkedHashMap<>();
         findings.forEach(promise -> promises.put(promise.name(), promise.status()));
         findings.add(safety.rightAnswers());
         if (!run.drill().expectsRefusals() && tally.slice(warmCheckouts).requests > 0) {
-            findings.add(warmCheckouts());
+            findings.add(validity.ofTraffic(warmCheckouts()));
         }
         Thresholds thresholds = new Thresholds(run, tally, recovery.results);
-        run.drill().thresholds().forEach(threshold -> findings.add(thresholds.judge(threshold)));
+        run.drill().thresholds().forEach(threshold -> findings.add(validity.ofTraffic(thresholds.judge(threshold))));
 
-        List<String> voidCauses = voidCauses();
+        List<String> voidCauses = validity.voidCauses();
         List<String> doubts = Stream.concat(amplification.doubts.stream(), recovery.doubts.stream())
                 .toList();
         Figures figures = new Figures(run, tally.timeline, work);
@@ -149,24 +142,13 @@ public final class Checker {
                 held ? List.of() : List.of(diagnosis));
     }
 
-    private List<String> voidCauses() {
-        List<String> causes = new ArrayList<>(ofAllParts(DrillLog::voidCauses));
-        double p99Ms = run.most(log -> log.lag().percentile99Ms());
-        double maxMs = run.most(log -> log.lag().maxMs());
-        if (p99Ms > LAG_P99_LIMIT_MS || maxMs > LAG_LIMIT_MS) {
-            causes.add(String.format(
-                    Locale.ROOT, "the generator lagged: by %.0f ms at p99, and %.0f ms at worst", p99Ms, maxMs));
-        }
-        return causes;
-    }
-
     private List<String> ofAllParts(Function<DrillLog, List<String>> lines) {
         return run.drills().stream().map(lines).flatMap(List::stream).toList();
     }
 
     private Verdict verdict(List<Finding> findings, List<String> voidCauses, List<String> doubts) {
         // A wrong answer is wrong however the load and the faults went.
-        if (Stream.of(Rule.values()).anyMatch(rule -> breaches.count(rule) > 0)) {
+        if (Stream.of(Rule.values()).anyMatch(rule -> rule != Rule.TIMELY_CLOSE && breaches.count(rule) > 0)) {
             return Verdict.FAIL;
         }
         if (!voidCauses.isEmpty()) {

@@ -27,4 +27,9 @@ public record Finding(String name, Status status, String limit, String measured,
     static Finding notRun(String name, String limit, String why) {
         return new Finding(name, Status.NOT_RUN, limit, why, List.of());
     }
+
+    /** The same figures, as no proof of anything. */
+    Finding unproven(String why) {
+        return status == Status.NOT_RUN ? this : notRun(name, limit, measured + "; but " + why);
+    }
 }

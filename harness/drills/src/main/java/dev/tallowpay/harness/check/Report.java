@@ -53,6 +53,12 @@ public record Report(
         List<FaultResult> faults,
         List<Finding> findings,
         Series series) {
+    /** Whether a write was lost or an answer was wrong, which nothing that voids a run can excuse. */
+    public boolean hasWrongAnswers() {
+        return findings.stream()
+                .anyMatch(finding -> finding.status() == Status.BROKEN && Safety.NAMES.contains(finding.name()));
+    }
+
     public enum Verdict {
         PASS(0),
         FAIL(1),

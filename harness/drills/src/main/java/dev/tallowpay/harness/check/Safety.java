@@ -2,9 +2,12 @@ package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.check.Breaches.Rule;
 import java.util.Locale;
+import java.util.Set;
 
 /** Words the three checks that no run may fail, however void it is: the first two promises, and right answers. */
 record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) {
+    static final Set<String> NAMES = Set.of("durable_once", "refusal_final", "right_answers");
+
     Finding durableOnce() {
         return finding(
                 Rule.DURABLE_ONCE,
@@ -17,8 +20,8 @@ record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) 
                 whyNotAudited());
     }
 
-    Finding refusalFinal() {
-        return finding(
+    Finding refusalFinal(Validity validity) {
+        Finding refusals = finding(
                 Rule.REFUSAL_FINAL,
                 "nothing refused or not applied takes effect; a key in doubt can be closed within 15 s",
                 String.format(
@@ -28,6 +31,17 @@ record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) 
                         tally.keysClosed,
                         tally.slowestCloseUs / 1e6),
                 whyNotAudited());
+        long slow = breaches.count(Rule.TIMELY_CLOSE);
+        if (slow == 0 || refusals.status() == Status.BROKEN) {
+            return refusals;
+        }
+        Finding closes = Finding.of(
+                refusals.name(),
+                false,
+                refusals.limit(),
+                String.format(Locale.ROOT, "%,d keys not closed in time; %s", slow, refusals.measured()),
+                evidence.lines(breaches.cases(Rule.TIMELY_CLOSE)));
+        return validity.againstTimings().map(closes::unproven).orElse(closes);
     }
 
     Finding rightAnswers() {

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.check;
 
 import static dev.tallowpay.harness.check.Breaches.Rule.REFUSAL_FINAL;
+import static dev.tallowpay.harness.check.Breaches.Rule.TIMELY_CLOSE;
 
 import dev.tallowpay.harness.check.Fact.Source;
 import dev.tallowpay.harness.history.Attempt;
@@ -134,7 +135,7 @@ final class Scan implements Consumer<Entry> {
             if (state.getState() == Said.OPEN) {
                 breaches.add(REFUSAL_FINAL, "closing a key left it open", state.getId(), Names.NOBODY);
             } else if (tookUs > CLOSE_LIMIT_US) {
-                breaches.add(REFUSAL_FINAL, "a key could not be closed within 15 s", state.getId(), Names.NOBODY);
+                breaches.add(TIMELY_CLOSE, "a key could not be closed within 15 s", state.getId(), Names.NOBODY);
             }
         }
         facts.add(Fact.newBuilder()

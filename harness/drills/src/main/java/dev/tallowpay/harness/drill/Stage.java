@@ -9,6 +9,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.faults.Shim;
+import dev.tallowpay.harness.history.NodeSeal;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.load.LoadGenerator;
 import dev.tallowpay.harness.load.Target;
@@ -123,6 +124,8 @@ final class Stage implements AutoCloseable {
     @Override
     public void close() throws IOException {
         fleet.close();
+        NodeSeal.write(
+                part, fleet.cluster().localSlots().stream().map(Slot::name).toList());
         Path logs = Files.createDirectories(part.folder().resolve("logs"));
         for (Slot node : fleet.cluster().localSlots()) {
             Path log = fleet.cluster().logFile(node);

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.history;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one machine's generator says of itself. It is written last, so a part that has one is whole.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param loopCpuS CPU time of the event loops from the warm-up's start until the load stopped
  * @param attempts sent in that same time
  * @param auditFailure why the final read is incomplete; empty if it is whole
+ * @param shortage what the generator ran out of, so that requests could not be sent; null if nothing
  */
 public record LoadLog(
         int parts,
@@ -31,7 +33,8 @@ public record LoadLog(
         double loopCpuS,
         long attempts,
         Lag lag,
-        String auditFailure) {
+        String auditFailure,
+        @Nullable String shortage) {
     /** The run's start, as the history's entries tell time. */
     public long startUs() {
         return (startNanos - originNanos) / 1_000;

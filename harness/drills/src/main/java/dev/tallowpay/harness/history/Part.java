@@ -45,4 +45,9 @@ public record Part(Path run, int index) {
     public Path nodes() {
         return folder().resolve("nodes");
     }
+
+    /** A {@link NodeSeal}. */
+    public Path nodeSeal() {
+        return folder().resolve("nodes.json");
+    }
 }

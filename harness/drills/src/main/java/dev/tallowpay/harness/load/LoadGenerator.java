@@ -179,7 +179,8 @@ public final class LoadGenerator implements AutoCloseable {
                         played.loopCpuS(),
                         played.attempts(),
                         played.lag(),
-                        failure));
+                        failure,
+                        world.dialer().shortage()));
     }
 
     private static StreamInfo info(Stream stream) {

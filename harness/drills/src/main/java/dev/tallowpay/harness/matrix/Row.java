@@ -67,8 +67,8 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
         }
         boolean onlyDoubts = voidCauses.stream()
                 .allMatch(cause -> report.findings().stream().anyMatch(finding -> finding.isDoubtedBy(cause)));
-        Verdict verdict =
-                onlyDoubts && !broken.isEmpty() ? Verdict.FAIL : voidCauses.isEmpty() ? Verdict.PASS : Verdict.VOID;
+        boolean failed = report.hasWrongAnswers() || (onlyDoubts && !broken.isEmpty());
+        Verdict verdict = failed ? Verdict.FAIL : voidCauses.isEmpty() ? Verdict.PASS : Verdict.VOID;
         return new Row(
                 subject.name(),
                 verdict,

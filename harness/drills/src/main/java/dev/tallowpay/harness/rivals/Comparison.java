@@ -46,14 +46,13 @@ public record Comparison(List<Report> runs, Path page) {
         return new Comparison(runs, page);
     }
 
-    /** A rival may break promises without failing the comparison, but a void run of any policy voids it. */
+    /** A rival may break promises without failing the comparison, but a void run of any policy keeps it from passing. */
     public Verdict verdict() {
-        if (runs.stream().anyMatch(run -> run.verdict() == Verdict.VOID)) {
-            return Verdict.VOID;
-        }
-        boolean productFailed = runs.stream()
+        if (runs.stream()
                 .anyMatch(run -> run.verdict() == Verdict.FAIL
-                        && !PolicyName.parse(run.policy()).isRival());
-        return productFailed ? Verdict.FAIL : Verdict.PASS;
+                        && !PolicyName.parse(run.policy()).isRival())) {
+            return Verdict.FAIL;
+        }
+        return runs.stream().anyMatch(run -> run.verdict() == Verdict.VOID) ? Verdict.VOID : Verdict.PASS;
     }
 }

@@ -16,16 +16,19 @@ import dev.tallowpay.harness.history.LoadLog;
 import dev.tallowpay.harness.history.LoadLog.Lag;
 import dev.tallowpay.harness.history.LoadLog.StreamInfo;
 import dev.tallowpay.harness.history.Names;
+import dev.tallowpay.harness.history.NodeSeal;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Threshold;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One part of a made-up record. Left alone, its final read agrees with the events planted in it. */
 final class Planted {
@@ -48,6 +51,12 @@ final class Planted {
     double durationS;
     Lag lag = new Lag(1, 2);
     String auditFailure = "";
+
+    @Nullable
+    String shortage;
+
+    Map<String, Integer> size = Map.of();
+    List<String> ownNodes = List.of();
 
     private final List<Request.Builder> requests = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
@@ -214,13 +223,16 @@ final class Planted {
                         0,
                         0,
                         lag,
-                        auditFailure));
+                        auditFailure,
+                        shortage));
+        Files.createDirectories(part.nodes());
+        NodeSeal.write(part, ownNodes);
         Json.write(
                 part.drillLog(),
                 new DrillLog(
                         "planted",
                         policy,
-                        Map.of(),
+                        size,
                         "",
                         faults,
                         thresholds,

@@ -13,6 +13,7 @@ import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Threshold;
 import dev.tallowpay.harness.history.Threshold.Metric;
 import dev.tallowpay.overload.Deadline;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
@@ -423,5 +425,42 @@ class TimedRunTest {
         assertThat(report.faults().getFirst().checkoutsFinishedP50S()).isBetween(29.0, 29.3);
         assertThat(Planted.broken(report)).containsExactly("finished_share from ours during stall");
         assertThat(report.findings().getLast().status()).isEqualTo(Status.NOT_RUN);
+    }
+
+    @Test
+    void aNodeThatLeftNoRecordProvesNothingButHidesNoBreach() throws IOException {
+        run.size = Map.of("pricing", 2);
+        run.ownNodes = List.of("pricing-0", "pricing-1");
+        Report report = play(20, outageUntil(9));
+        assertThat(report.voidCauses()).singleElement().asString().endsWith("damaged for pricing-1");
+        assertThat(report.promises().values())
+                .containsExactly(Status.HELD, Status.HELD, Status.NOT_RUN, Status.NOT_RUN, Status.HELD);
+
+        start(Work.HANDLER, 0, 0);
+        assertThat(Planted.broken(run.check())).containsExactly("no_expired_work");
+    }
+
+    @Test
+    void aMissingMachineTakesItsFaultsWithIt() throws IOException {
+        run.size = Map.of("pricing", 1, "ledger", 1);
+        run.ownNodes = List.of("pricing-0");
+        Report report = play(20, outageUntil(9));
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.promises().values())
+                .containsExactly(Status.HELD, Status.HELD, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN);
+    }
+
+    @Test
+    void aGeneratorThatCouldNotSendIsBlamedForAllButWrongAnswers() throws IOException {
+        run.shortage = "the generator ran out of file descriptors";
+        run.closed(run.checkout(6, Planted.silence()), 10, 40, Said.NOT_APPLIED, -1);
+        Report report = play(40, outageUntil(30));
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.voidCauses()).containsExactly(run.shortage);
+        assertThat(report.promises().values())
+                .containsExactly(Status.HELD, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN);
+
+        run.checkout(1, charged(++orders));
+        assertThat(run.check().verdict()).as("with a lost write").isEqualTo(Verdict.FAIL);
     }
 }

@@ -40,6 +40,12 @@ class RowTest {
                 .containsOnly(Verdict.VOID);
     }
 
+    @Test
+    void aLostWriteFailsEvenAVoidRun() throws IOException {
+        assertThat(verdicts("durable_once", "a write is missing", 1.1, "\"the generator lagged: by 900 ms\""))
+                .containsOnly(Verdict.FAIL);
+    }
+
     private static List<Verdict> verdicts(String broken, String evidence, double lateAmplification, String voidCause)
             throws IOException {
         Report report =

@@ -5,7 +5,6 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import dev.tallowpay.rpc.WorkObserver.Work;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the nodes of a run recorded, summed by tier. Every array has one element for each 10 ms of the span
@@ -37,20 +37,29 @@ public final class WorkLog {
         this.buckets = buckets;
     }
 
+    /** The records in a folder: one for each process that a node has had. */
+    public static List<Path> filesIn(Path dir) throws IOException {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.filter(file -> file.toString().endsWith(WorkFile.SUFFIX))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** The name of the node that made a record. */
+    public static String nodeOf(Path file) {
+        return WorkFile.nodeOf(file);
+    }
+
     /**
-     * Reads every record in the folders.
+     * Reads the given records.
      *
-     * @param dirs the record folder of each machine
      * @param start where bucket 0 begins on the harness clock; a multiple of 10 ms keeps the buckets exact
      */
-    public static WorkLog read(List<Path> dirs, long start, int buckets) throws IOException {
+    public static WorkLog read(List<Path> files, long start, int buckets) throws IOException {
         WorkLog log = new WorkLog(start, buckets);
-        for (Path dir : dirs.stream().filter(Files::isDirectory).toList()) {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, "*" + WorkFile.SUFFIX)) {
-                for (Path file : files) {
-                    log.add(file);
-                }
-            }
+        for (Path file : files) {
+            log.add(file);
         }
         log.samples.sort(Comparator.comparingLong(LateStart::at));
         return log;

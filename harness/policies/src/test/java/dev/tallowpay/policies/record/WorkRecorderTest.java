@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,6 +141,6 @@ class WorkRecorderTest {
     }
 
     private WorkLog read(int buckets) throws IOException {
-        return WorkLog.read(List.of(dir), START, buckets);
+        return WorkLog.read(WorkLog.filesIn(dir), START, buckets);
     }
 }

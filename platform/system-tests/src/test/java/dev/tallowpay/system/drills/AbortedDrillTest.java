@@ -2,10 +2,13 @@ package dev.tallowpay.system.drills;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.policies.record.WorkLog;
 import dev.tallowpay.system.Shell;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,5 +63,71 @@ class AbortedDrillTest extends DrillFixture {
             drill.destroy();
         }
         assertThat(nodesLeft()).isEmpty();
+    }
+
+    @Test
+    void recordsThatAreLostOrDamagedProveNothing() throws IOException {
+        Path scenario = Files.writeString(
+                folder.resolve("calm.yaml"),
+                "{topology: tiny, warm_up: 6s, duration: 3s, streams: {all: {rate: 200}}}");
+        Shell.tallowpay("drill", scenario, "--out", out()).ok();
+        Path record = WorkLog.filesIn(out().resolve("part-0/nodes")).get(1);
+        byte[] whole = Files.readAllBytes(record);
+
+        Files.write(record, Arrays.copyOf(whole, 64));
+        assertUnproven("damaged for ledger-0");
+        Files.write(record, new byte[whole.length]);
+        assertUnproven("damaged for ledger-0");
+        Files.delete(record);
+        assertUnproven("damaged for ledger-0");
+
+        Files.write(record, whole);
+        Shell.tallowpay("check", out()).ok();
+        Files.delete(out().resolve("part-0/nodes.json"));
+        assertUnproven("no finished part");
+    }
+
+    @Test
+    void aGeneratorOutOfDescriptorsVoidsTheRunAndTheFaultsGoOn() throws IOException, InterruptedException {
+        Path scenario = Files.writeString(folder.resolve("crowd.yaml"), """
+                topology: tiny
+                warm_up: 6s
+                duration: 19s
+                populations:
+                  stock: {patience: 8s, foreign: {retry_after: [100ms, 100ms], reconnects: true}}
+                streams:
+                  checkouts: {rate: 600}
+                faults:
+                  - {id: stall, kind: freeze, target: {tier: gateway}, at: 2s, for: 4s}
+                  - {id: crash, kind: crash, target: {tier: ledger}, at: 4s, for: 1s}
+                """);
+        String limited = "ulimit -n 1024 && exec \"$0\" drill \"$1\" --out \"$2\"";
+        Process drill = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        limited,
+                        Shell.ROOT.resolve("tallowpay").toString(),
+                        scenario.toString(),
+                        out().toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = String.join("\n", drill.inputReader().readAllLines());
+
+        assertThat(drill.waitFor()).as(output).isEqualTo(3);
+        assertThat(output).contains("1 of 1 processes seen stopped", "1 of 1 processes killed");
+        assertThat(report().path("void_causes").toString())
+                .contains("ran out of file descriptors")
+                .doesNotContain("fault");
+        assertThat(report().at("/promises/durable_once").asText()).isEqualTo("held");
+        assertThat(report().at("/promises/amplification").asText()).isEqualTo("not_run");
+        assertThat(report().at("/promises/recovery").asText()).isEqualTo("not_run");
+    }
+
+    private void assertUnproven(String cause) throws IOException {
+        Shell.Result check = Shell.tallowpay("check", out());
+        assertThat(check.exitCode()).as(check.out()).isEqualTo(3);
+        assertThat(check.out()).contains(cause);
+        assertThat(report().at("/promises/amplification").asText()).isEqualTo("not_run");
+        assertThat(report().at("/promises/no_expired_work").asText()).isEqualTo("not_run");
     }
 }

@@ -2,12 +2,12 @@ package dev.tallowpay.harness.load.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Dialer {
     private final @Nullable SslContext http1Tls;
     private final @Nullable SslContext http2Tls;
+    private final Sockets sockets;
     private final AtomicInteger open;
     private final AtomicInteger mostOpen;
     private final @Nullable Supplier<ChannelHandler> taps;
@@ -35,6 +36,7 @@ public final class Dialer {
     public Dialer(boolean tls, @Nullable Path trustedCertificate) throws SSLException {
         http1Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_1_1) : null;
         http2Tls = tls ? context(trustedCertificate, ApplicationProtocolNames.HTTP_2) : null;
+        sockets = new Sockets();
         open = new AtomicInteger();
         mostOpen = new AtomicInteger();
         taps = null;
@@ -44,6 +46,7 @@ public final class Dialer {
     public Dialer(Dialer other, Supplier<ChannelHandler> taps) {
         http1Tls = other.http1Tls;
         http2Tls = other.http2Tls;
+        sockets = other.sockets;
         open = other.open;
         mostOpen = other.mostOpen;
         this.taps = taps;
@@ -67,11 +70,16 @@ public final class Dialer {
         return mostOpen.get();
     }
 
+    /** What the generator ran out of, so that a connection could not be tried; null if nothing. */
+    public @Nullable String shortage() {
+        return sockets.shortage();
+    }
+
     ChannelFuture dial(EventLoop loop, Address to, boolean http2, int timeoutMillis, ChannelHandler... handlers) {
         SslContext tls = http2 ? http2Tls : http1Tls;
         ChannelFuture dial = new Bootstrap()
                 .group(loop)
-                .channel(EpollSocketChannel.class)
+                .channelFactory((ChannelFactory<Channel>) () -> sockets.open(http2))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
@@ -91,6 +99,8 @@ public final class Dialer {
             if (dial.isSuccess()) {
                 mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);
                 dial.channel().closeFuture().addListener(_ -> open.decrementAndGet());
+            } else {
+                sockets.failed(dial.cause());
             }
         });
     }

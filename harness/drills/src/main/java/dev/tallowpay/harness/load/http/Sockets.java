@@ -1,0 +1,71 @@
+package dev.tallowpay.harness.load.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.lang.management.ManagementFactory;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the generator's sockets, and stops short of the process's limit on file descriptors: the same process
+ * inflicts the faults, and needs descriptors to undo them. It remembers the first thing that it ran out of.
+ */
+final class Sockets {
+    private static final long LEAST_RESERVE = 128;
+    private static final String NO_LOCAL_PORT = "Cannot assign requested address";
+
+    private final long limit;
+    private final long free;
+    private final AtomicInteger open = new AtomicInteger();
+    private final AtomicReference<@Nullable String> shortage = new AtomicReference<>();
+
+    Sockets() {
+        var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+        limit = system.getMaxFileDescriptorCount();
+        free = limit - system.getOpenFileDescriptorCount();
+    }
+
+    /** Shared connections may go deeper into the reserve, because the final read needs them. */
+    Channel open(boolean shared) {
+        long reserve = Math.max(LEAST_RESERVE, free / 16) * (shared ? 1 : 2);
+        if (open.get() >= free - reserve) {
+            throw outOfDescriptors(null);
+        }
+        Channel channel;
+        try {
+            channel = new EpollSocketChannel();
+        } catch (ChannelException e) {
+            throw outOfDescriptors(e);
+        }
+        open.incrementAndGet();
+        channel.closeFuture().addListener(_ -> open.decrementAndGet());
+        return channel;
+    }
+
+    /** Told why each dial failed, since the kernel reports a lack of local ports only then. */
+    void failed(Throwable cause) {
+        if (String.valueOf(cause.getMessage()).contains(NO_LOCAL_PORT)) {
+            shortage.compareAndSet(null, "the generator ran out of local ports; widen net.ipv4.ip_local_port_range");
+        }
+    }
+
+    @Nullable
+    String shortage() {
+        return shortage.get();
+    }
+
+    private ChannelException outOfDescriptors(@Nullable Throwable cause) {
+        if (shortage.get() == null) {
+            shortage.set(String.format(
+                    Locale.ROOT,
+                    "the generator ran out of file descriptors, with %,d connections open; raise 'ulimit -n' from %,d",
+                    open.get(),
+                    limit));
+        }
+        return new ChannelException("no file descriptor to spare", cause);
+    }
+}

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.MessageLite;
+import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.rpc.Trace;
 
 /**
@@ -10,4 +11,14 @@ import dev.tallowpay.rpc.Trace;
  * @param tenant a hash of the merchant concerned, or else of the caller
  * @param lines the number of cart lines or page entries asked for; at least 1
  */
-public record Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines) {}
+public record Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines, Cancellation cancellation) {
+    /** An attempt whose caller never hangs up. */
+    public Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines) {
+        this(head, request, trace, tenant, lines, new Cancellation());
+    }
+
+    /** Another request on behalf of the same arrival. */
+    public Attempt asking(Head otherHead, MessageLite otherRequest) {
+        return new Attempt(otherHead, otherRequest, trace, tenant, lines, cancellation);
+    }
+}

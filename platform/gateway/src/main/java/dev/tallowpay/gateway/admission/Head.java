@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param intention a hash of the caller and the key; for a request without a key, of the caller and all that it asks
  * @param caller a hash of the token's subject
- * @param arrivedAt the earliest moment at which the request could have reached this machine
+ * @param arrivedAt the earliest moment at which all of the request could have reached this machine
  */
 public record Head(
         Flow flow,

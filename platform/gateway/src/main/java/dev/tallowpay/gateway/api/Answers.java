@@ -42,7 +42,8 @@ final class Answers {
     Outbound to(BadRequest bad, boolean write) {
         return problem(bad.problem, bad.detail, _ -> {})
                 .with(Header.OUTCOME, write ? REFUSED : null)
-                .with(Header.WWW_AUTHENTICATE, bad.problem.status == 401 ? "Bearer" : null);
+                .with(Header.WWW_AUTHENTICATE, bad.problem.status == 401 ? "Bearer" : null)
+                .with(Header.ACCEPT_ENCODING, bad.problem == Problem.ENCODED_BODY ? "identity" : null);
     }
 
     Outbound to(Verdict verdict, String caller, boolean write) {

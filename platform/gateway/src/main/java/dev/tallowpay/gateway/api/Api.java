@@ -2,10 +2,10 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.Header;
-import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
@@ -60,14 +60,14 @@ public final class Api implements RequestHandler {
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");
         try {
             exchange.requestId = AttemptHeaders.requestId(request, random);
-            checkReceived(request);
+            Envelope.checkReceived(request);
             if (target == null) {
                 throw Problem.NO_SUCH_PATH.because("/openapi.json lists the paths");
             }
             Route route = target.route();
             if (!(read ? route.method.equals("GET") : request.methodIs(route.method))) {
                 BadRequest wrong = Problem.WRONG_METHOD.because(route.template + " takes " + route.method);
-                exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.method));
+                exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.allowed()));
             } else if (route == Route.OPENAPI) {
                 exchange.end(new Outbound(200, Answers.JSON, openApi));
             } else {
@@ -84,22 +84,29 @@ public final class Api implements RequestHandler {
         Route route = target.route();
         Deadline deadline = new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
         int number = AttemptHeaders.attemptNumber(request);
-        if (number > 0 && edge.dismisses(route.flow, request.arrivedAt(), deadline)) {
+        if (number > 0 && edge.dismisses(route.flow, request.readyAt(), deadline)) {
             exchange.end(answers.unread(route.write(), random).with(other -> dismissLike(request, route, other)));
             return;
         }
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
         String caller = opened.subject();
         Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
-        if (!edge.turnAway(opened.head(), done)) {
-            edge.submit(attempts.read(opened, requestId), done);
+        if (edge.turnAway(opened.head(), done)) {
+            return;
+        }
+        Attempt attempt = attempts.read(opened, requestId);
+        String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
+        if (padded == null) {
+            edge.submit(attempt, done);
+        } else {
+            PaddedKey.submit(edge, attempt, padded, done);
         }
     }
 
     /** Most of a backlog ends here, so it is all that a gateway which has fallen behind does for a request. */
     private @Nullable String dismissLike(Inbound first, Route route, Inbound other) {
         try {
-            checkReceived(other);
+            Envelope.checkReceived(other);
             boolean alike = other.arrivedAt() == first.arrivedAt()
                     && other.methodIs(route.method)
                     && other.target().equals(first.target())
@@ -113,23 +120,6 @@ public final class Api implements RequestHandler {
             return requestId;
         } catch (BadRequest _) {
             return null;
-        }
-    }
-
-    private static void checkReceived(Inbound request) throws BadRequest {
-        Inbound.Defect defect = request.defect();
-        if (defect != null) {
-            throw switch (defect) {
-                case MALFORMED -> Problem.MALFORMED_REQUEST.because("the request line, a header or a chunk is garbled");
-                case HEADERS_TOO_LARGE ->
-                    Problem.HEADERS_TOO_LARGE.because("the limit is " + HttpLimits.HEADER_BYTES + " bytes");
-                case BODY_TOO_LARGE ->
-                    Problem.BODY_TOO_LARGE.because("the limit is " + HttpLimits.BODY_BYTES + " bytes");
-                case TOO_SLOW -> Problem.TOO_SLOW.because("the body did not all come in time");
-            };
-        }
-        if (request.repeated() != null) {
-            throw Problem.INVALID_HEADER.because(request.repeated() + " is given more than once");
         }
     }
 

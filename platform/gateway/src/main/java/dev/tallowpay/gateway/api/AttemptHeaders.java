@@ -45,6 +45,12 @@ final class AttemptHeaders {
         return key;
     }
 
+    /** The key with the spaces that came around it, if that spelling is itself a bare key. */
+    static @Nullable String paddedKey(Inbound request) {
+        CharSequence padded = request.paddedKey();
+        return padded == null ? null : Keys.parse(padded.toString());
+    }
+
     static long budgetNanos(Inbound request) throws BadRequest {
         long millis = number(request, Header.DEADLINE_MS, DEFAULT_BUDGET_MILLIS);
         return TimeUnit.MILLISECONDS.toNanos(Math.min(millis, Api.MAX_BUDGET.toMillis()));

@@ -50,6 +50,7 @@ final class AttemptReader {
             throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
                     + "'s, which may not " + route.method + " " + route.template);
         }
+        Envelope.checkUnconditional(inbound);
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
         long caller = hashes.of(subject);
         Head head = new Head(
@@ -61,7 +62,7 @@ final class AttemptReader {
                 route.keyed,
                 route == Route.CLOSE_KEY,
                 caller,
-                inbound.arrivedAt(),
+                inbound.readyAt(),
                 deadline,
                 number,
                 AttemptHeaders.patienceNanos(inbound),
@@ -81,7 +82,9 @@ final class AttemptReader {
         String merchant = merchantOf(built);
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
-        return new Attempt(head, built, AttemptHeaders.trace(opened.inbound(), random), tenant, linesOf(built));
+        Inbound inbound = opened.inbound();
+        return new Attempt(
+                head, built, AttemptHeaders.trace(inbound, random), tenant, linesOf(built), inbound.cancellation());
     }
 
     private String authenticate(Inbound inbound) throws BadRequest {

@@ -1,11 +1,15 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 
 /** Reads a body strictly: a value of the wrong type, or a member that is unknown, repeated or missing, is an error. */
@@ -39,7 +43,7 @@ final class JsonReader {
     }
 
     static <T> T parse(byte[] bytes, Body<T> body) throws BadRequest {
-        try (JsonParser parser = JSON.createParser(bytes)) {
+        try (JsonParser parser = JSON.createParser(textOf(bytes))) {
             if (parser.nextToken() == null) {
                 throw Problem.MALFORMED_JSON.because("the body is empty");
             }
@@ -52,6 +56,23 @@ final class JsonReader {
             JsonLocation at = e instanceof JsonProcessingException syntax ? syntax.getLocation() : null;
             throw Problem.MALFORMED_JSON.because("the body is not JSON in UTF-8"
                     + (at == null ? "" : " near line " + at.getLineNr() + ", column " + at.getColumnNr()));
+        }
+    }
+
+    /** Jackson's own decoding takes overlong forms, which would give one name several spellings. */
+    private static String textOf(byte[] bytes) throws BadRequest {
+        int start = bytes.length < 2 ? 0 : (bytes[0] & 0xff) << 8 | bytes[1] & 0xff;
+        switch (start) {
+            case 0x1f8b -> throw Problem.ENCODED_BODY.because("the body is gzipped; send the JSON itself");
+            case 0xfffe, 0xfeff ->
+                throw Problem.MALFORMED_JSON.because("the body has the byte order mark of UTF-16, and must be UTF-8");
+            default -> {}
+        }
+        try {
+            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+        } catch (CharacterCodingException e) {
+            throw Problem.MALFORMED_JSON.because("the body is not UTF-8");
         }
     }
 

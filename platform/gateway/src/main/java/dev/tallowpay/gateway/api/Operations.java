@@ -141,7 +141,13 @@ final class Operations {
     }
 
     private static String keyIn(Target target) throws BadRequest {
-        String key = Keys.parse(target.segment(0));
+        String text = target.segment(0);
+        if (text.startsWith(" ") || text.endsWith(" ")) {
+            // Either guess could tell a caller who has paid that its key was never used.
+            throw Problem.INVALID_FIELD.because("a key has spaces around it: leave them out if it was sent bare, or put"
+                    + " it in double quotes if they are part of it");
+        }
+        String key = Keys.parse(text);
         if (key == null) {
             throw Problem.INVALID_FIELD.because("a key is " + Keys.RULE);
         }

@@ -40,6 +40,10 @@ enum Route {
         this.keyed = Requests.keyed(operation);
     }
 
+    String allowed() {
+        return method.equals("GET") ? "GET, HEAD" : method;
+    }
+
     /** Whether answers carry an {@code Outcome}. */
     boolean write() {
         return keyed || this == CLOSE_KEY;

@@ -33,7 +33,8 @@ record Target(Route route, List<String> segments, String query) {
     private static String withoutOrigin(String path) {
         int scheme = path.startsWith("/") ? -1 : path.indexOf("://");
         int slash = scheme < 0 ? -1 : path.indexOf('/', scheme + 3);
-        return slash < 0 ? path : path.substring(slash);
+        boolean http = path.regionMatches(true, 0, "http://", 0, 7) || path.regionMatches(true, 0, "https://", 0, 8);
+        return http && slash > scheme + 3 ? path.substring(slash) : path;
     }
 
     private static @Nullable List<String> segmentsOf(String path, String template) {

@@ -1,12 +1,14 @@
 package dev.tallowpay.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tallowpay.domain.Requests;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -37,6 +39,7 @@ public final class TokenVerifier {
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final Base64.Decoder DECODER = Base64.getUrlDecoder();
     private static final int SIGNATURE_CHARS = 43;
+    private static final String AUDIENCE = "tallowpay";
 
     private final Mac mac;
 
@@ -71,7 +74,7 @@ public final class TokenVerifier {
             }
             return checkClaims(text, headerEnd + 1, claimsEnd, nowEpochMillis / 1000.0);
         } catch (IOException | IllegalArgumentException e) {
-            return new Invalid("the token's header and claims must be JSON objects in base64url");
+            return new Invalid("the token's header and claims must be JSON objects in base64url, without padding");
         }
     }
 
@@ -87,6 +90,7 @@ public final class TokenVerifier {
                 }
                 header.skipChildren();
             }
+            checkEnd(header);
         }
         return hs256;
     }
@@ -95,6 +99,7 @@ public final class TokenVerifier {
         @Nullable String subject = null;
         double expiry = Double.NaN;
         double notBefore = 0;
+        boolean forUs = true;
         try (JsonParser claims = open(text, start, end)) {
             for (String name = claims.nextFieldName(); name != null; name = claims.nextFieldName()) {
                 JsonToken value = claims.nextToken();
@@ -102,13 +107,18 @@ public final class TokenVerifier {
                     case "sub" -> subject = value == JsonToken.VALUE_STRING ? claims.getText() : null;
                     case "exp" -> expiry = seconds(claims);
                     case "nbf" -> notBefore = seconds(claims);
+                    case "aud" -> forUs = namesUs(claims);
                     default -> {}
                 }
                 claims.skipChildren();
             }
+            checkEnd(claims);
         }
-        if (subject == null || Double.isNaN(expiry)) {
-            return new Invalid("the token needs a string sub and a numeric exp");
+        if (subject == null || Double.isNaN(expiry) || Double.isNaN(notBefore)) {
+            return new Invalid("the token needs a string sub and a numeric exp, and any nbf must be numeric");
+        }
+        if (!forUs) {
+            return new Invalid("the token is meant for another service: its aud does not name " + AUDIENCE);
         }
         String fault = Requests.subjectFault(subject);
         if (fault != null) {
@@ -120,6 +130,24 @@ public final class TokenVerifier {
         return nowSeconds >= notBefore ? new Valid(subject) : new Invalid("the token is not valid yet");
     }
 
+    private static boolean namesUs(JsonParser claims) throws IOException {
+        if (claims.currentToken() != JsonToken.START_ARRAY) {
+            return claims.getText().equals(AUDIENCE);
+        }
+        boolean named = false;
+        while (claims.nextToken() != JsonToken.END_ARRAY) {
+            named |= claims.getText().equals(AUDIENCE);
+            claims.skipChildren();
+        }
+        return named;
+    }
+
+    private static void checkEnd(JsonParser parser) throws IOException {
+        if (parser.nextToken() != null) {
+            throw new IOException("more follows the object");
+        }
+    }
+
     private static double seconds(JsonParser claims) throws IOException {
         return switch (claims.currentToken()) {
             case VALUE_NUMBER_INT -> claims.getNumberValue().doubleValue();
@@ -129,7 +157,11 @@ public final class TokenVerifier {
     }
 
     private static JsonParser open(byte[] text, int start, int end) throws IOException {
-        JsonParser parser = JSON.createParser(DECODER.decode(Arrays.copyOfRange(text, start, end)));
+        if (end > start && text[end - 1] == '=') {
+            throw new IOException("padded");
+        }
+        ByteBuffer json = DECODER.decode(ByteBuffer.wrap(text, start, end - start));
+        JsonParser parser = JSON.createParser(UTF_8.newDecoder().decode(json).toString());
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw new IOException("not an object");
         }

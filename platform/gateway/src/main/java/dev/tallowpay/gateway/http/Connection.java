@@ -235,6 +235,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void inputEnded() {
         if (session != null) {
             session.abandonRequestsFrom(all.sweep());
+            session.cancelRequests();
         }
         closeWhenAnswered();
     }

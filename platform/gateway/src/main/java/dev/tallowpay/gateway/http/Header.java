@@ -15,6 +15,10 @@ public enum Header {
     ATTEMPT("Attempt"),
     PATIENCE_MS("Patience-Ms"),
     RETRY_TICKET("Retry-Ticket"),
+    HOST("Host"),
+    CONTENT_ENCODING("Content-Encoding"),
+    IF_MATCH("If-Match"),
+    IF_NONE_MATCH("If-None-Match"),
     // Only in answers from here on.
     CONTENT_TYPE("Content-Type"),
     OUTCOME("Outcome"),
@@ -22,6 +26,7 @@ public enum Header {
     RETRY_AFTER("Retry-After"),
     RETRY_AFTER_MS("Retry-After-Ms"),
     ALLOW("Allow"),
+    ACCEPT_ENCODING("Accept-Encoding"),
     WWW_AUTHENTICATE("WWW-Authenticate"),
     DATE("Date");
 
@@ -51,6 +56,11 @@ public enum Header {
         this.spelling = AsciiString.cached(spelling);
         this.lowerCase = this.spelling.toLowerCase();
         this.http2 = new HeaderEncoder.Name(lowerCase);
+    }
+
+    /** Whether several lines of it are one list (RFC 9110, 5.3). */
+    boolean isList() {
+        return this == CONTENT_ENCODING || this == IF_MATCH || this == IF_NONE_MATCH;
     }
 
     static @Nullable Header inRequests(CharSequence name) {

@@ -4,13 +4,14 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.http.Inbound.Defect;
+import dev.tallowpay.gateway.http2.FrameReader;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -48,8 +49,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private final Connection connection;
     private final HttpServerCodec codec = new HttpServerCodec(
             new HttpDecoderConfig()
-                    .setMaxInitialLineLength(HttpLimits.HEADER_BYTES)
-                    .setMaxHeaderSize(HttpLimits.HEADER_BYTES),
+                    // Inbound checks values, for both protocols alike.
+                    .setHeadersFactory(
+                            DefaultHttpHeadersFactory.headersFactory().withValueValidation(false))
+                    .setMaxInitialLineLength(FrameReader.MAX_HEADER_BLOCK_BYTES)
+                    .setMaxHeaderSize(FrameReader.MAX_HEADER_BLOCK_BYTES),
             MAX_DECODED_AHEAD);
     private final ArrayDeque<Received> waiting = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
@@ -57,7 +61,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private @Nullable Received receiving;
     private long receivingSince = NEVER;
     private boolean owesContinue;
-    private boolean handling;
+    private @Nullable Inbound handling;
     private boolean advancing;
     private boolean closeAnnounced;
     private boolean closeWhenAnswered;
@@ -113,8 +117,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         }
         Inbound request = current.request();
         if (part.decoderResult().isFailure()) {
-            boolean tooLong = part.decoderResult().cause() instanceof TooLongFrameException;
-            request.spoil(tooLong ? Defect.HEADERS_TOO_LARGE : Defect.MALFORMED);
+            request.spoil(Defect.MALFORMED);
         } else if (part instanceof HttpContent content) {
             int before = request.heldBytes();
             request.addContent(content.content());
@@ -130,11 +133,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     }
 
     private void begin(HttpRequest head) {
-        Inbound request = new Inbound(
-                head.method().asciiName(), head.uri(), connection.age().arrivedAt());
-        head.headers()
-                .iteratorCharSequence()
-                .forEachRemaining(header -> request.addHeader(header.getKey(), header.getValue()));
+        Inbound request = Http1Head.read(head, connection.age().arrivedAt());
         receiving = new Received(head, request);
         receivingSince = Math.min(receivingSince, connection.all().sweep());
         owesContinue = HttpUtil.is100ContinueExpected(head);
@@ -146,9 +145,10 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         receiving = null;
         receivingSince = NEVER;
         owesContinue = false;
+        received.request().notReadyBefore(connection.age().arrivedAt());
         // After a defect there is no telling where the next request begins.
         sawLastRequest = received.request().defect() != null || !HttpUtil.isKeepAlive(received.head());
-        boolean alone = !handling && waiting.isEmpty() && !sawLastRequest && !closeAnnounced;
+        boolean alone = handling == null && waiting.isEmpty() && !sawLastRequest && !closeAnnounced;
         Http2Settings upgrade = alone ? Http2Upgrade.askedBy(context(), received.head()) : null;
         if (upgrade != null) {
             release(received);
@@ -165,13 +165,13 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             return;
         }
         advancing = true;
-        while (!handling && !waiting.isEmpty() && context().channel().isWritable()) {
+        while (handling == null && !waiting.isEmpty() && context().channel().isWritable()) {
             Received next = waiting.remove();
-            handling = true;
+            handling = next.request();
             connection.all().handler().handle(next.request(), answer -> respond(next, answer));
         }
         advancing = false;
-        if (owesContinue && !handling && waiting.isEmpty()) {
+        if (owesContinue && handling == null && waiting.isEmpty()) {
             owesContinue = false;
             context().writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
@@ -201,7 +201,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         context().write(response, written);
         connection.flushSoon();
         release(received);
-        handling = false;
+        handling = null;
+        if (!advancing && !waiting.isEmpty()) {
+            waiting.element()
+                    .request()
+                    .notReadyBefore(connection.all().horizon().nanos());
+        }
         advance();
     }
 
@@ -221,7 +226,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
 
     @Override
     public void abandonRequestsFrom(long sweep) {
-        if (!waiting.isEmpty() || handling) {
+        if (!waiting.isEmpty() || handling != null) {
             // We are the ones who keep the caller waiting.
             receivingSince = receiving == null ? NEVER : connection.all().sweep();
         } else if (receivingSince <= sweep && !sentLastAnswer) {
@@ -232,6 +237,14 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             } else if (connection.idle()) {
                 connection.all().drop(connection, Connections.Drop.IDLE);
             }
+        }
+    }
+
+    @Override
+    public void cancelRequests() {
+        waiting.forEach(next -> next.request().cancellation().cancel());
+        if (handling != null) {
+            handling.cancellation().cancel();
         }
     }
 
@@ -263,6 +276,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             release(receiving);
             receiving = null;
         }
+        cancelRequests();
     }
 
     private ChannelHandlerContext context() {

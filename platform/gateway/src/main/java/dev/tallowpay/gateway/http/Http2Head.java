@@ -14,9 +14,20 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
     private static final AsciiString SCHEME = AsciiString.cached(":scheme");
     private static final AsciiString AUTHORITY = AsciiString.cached(":authority");
 
+    /** RFC 9113, 8.2.2. */
+    private static final AsciiString[] OF_HTTP_1_CONNECTIONS = {
+        HttpHeaderNames.CONNECTION,
+        HttpHeaderNames.TRANSFER_ENCODING,
+        HttpHeaderNames.UPGRADE,
+        AsciiString.cached("keep-alive"),
+        AsciiString.cached("proxy-connection")
+    };
+
     private final long arrivedAt;
     private @Nullable AsciiString method;
     private @Nullable AsciiString path;
+    private @Nullable AsciiString authority;
+    private boolean hasScheme;
     private @Nullable Inbound request;
     private boolean malformed;
     private boolean expectsContinue;
@@ -28,10 +39,13 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
 
     @Override
     public void accept(AsciiString name, AsciiString value) {
-        if (name.isEmpty() || name.byteAt(0) == ':') {
+        if (!name.isEmpty() && name.byteAt(0) == ':') {
             acceptPseudoHeader(name, value);
-        } else if (!request().addHeader(name, value)) {
-            acceptFraming(name, value);
+            return;
+        }
+        malformed |= !Syntax.isLowerCaseToken(name);
+        if (!request().addHeader(name, value)) {
+            acceptFraming(name, Syntax.withoutPadding(value));
         }
     }
 
@@ -41,8 +55,12 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
             method = value;
         } else if (path == null && Header.isExactly(PATH, name)) {
             path = value;
+        } else if (!hasScheme && Header.isExactly(SCHEME, name)) {
+            hasScheme = true;
+        } else if (authority == null && Header.isExactly(AUTHORITY, name)) {
+            authority = value;
         } else {
-            malformed |= !Header.isExactly(SCHEME, name) && !Header.isExactly(AUTHORITY, name);
+            malformed = true;
         }
     }
 
@@ -51,24 +69,35 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
             malformed |= declaredBodyBytes != Http2Stream.ANY_LENGTH;
             try {
                 declaredBodyBytes = value.parseLong();
-                malformed |= declaredBodyBytes < 0;
+                malformed |= !Character.isDigit(value.charAt(0));
             } catch (NumberFormatException e) {
                 malformed = true;
             }
         } else if (Header.isExactly(HttpHeaderNames.EXPECT, name)) {
             expectsContinue = HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(value);
+        } else if (Header.isExactly(HttpHeaderNames.TE, name)) {
+            malformed |= !HttpHeaderValues.TRAILERS.contentEqualsIgnoreCase(value);
         } else {
-            malformed |= Header.isExactly(HttpHeaderNames.TRANSFER_ENCODING, name)
-                    || Header.isExactly(HttpHeaderNames.CONNECTION, name);
+            for (AsciiString forbidden : OF_HTTP_1_CONNECTIONS) {
+                malformed |= Header.isExactly(forbidden, name);
+            }
         }
     }
 
     /** Call when the block has ended. */
     Inbound finish() {
-        if (malformed || method == null || path == null) {
-            request().spoil(Defect.MALFORMED);
+        Inbound whole = request();
+        if (malformed || !hasScheme) {
+            whole.spoil(Defect.MALFORMED);
         }
-        return request();
+        if (authority != null && whole.header(Header.HOST) == null) {
+            whole.addHeader(Header.HOST.lowerCase, authority);
+        }
+        whole.requireHost();
+        if (declaredBodyBytes > HttpLimits.BODY_BYTES) {
+            whole.spoil(Defect.BODY_TOO_LARGE);
+        }
+        return whole;
     }
 
     boolean expectsContinue() {

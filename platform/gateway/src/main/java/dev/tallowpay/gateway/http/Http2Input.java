@@ -54,6 +54,10 @@ final class Http2Input {
         return !cancelled.isEmpty() && cancelled.contains(stream);
     }
 
+    void passedReset(int stream) {
+        cancelled.remove(stream);
+    }
+
     void discard() {
         gathered.release();
         keep(Unpooled.EMPTY_BUFFER);

@@ -46,6 +46,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private @Nullable Http2Output output;
     private Http2Output.@Nullable Stock dismissed;
     private int lastStreamId;
+
+    /** The highest stream that we ended while its caller may still have been sending. */
+    private int lastCutShort;
+
     private int windowUsedBytes;
     private boolean closeAnnounced;
     private boolean closing;
@@ -133,27 +137,32 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         }
         if (id <= lastStreamId) {
             headers.skip(block);
-            onTrailers(streams.get(id), last);
+            onTrailers(id, last);
             return;
         }
         lastStreamId = id;
         link.onRequest();
         // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
         int busy = Math.max(connection.inProgress(), streams.size());
-        if (closing || input.cancels(id)) {
+        if (input.cancels(id)) {
             headers.skip(block);
+        } else if (closing) {
+            headers.skip(block);
+            lastCutShort = id;
         } else if (connection.abandonsRequest()) {
             headers.skip(block);
             // Not REFUSED_STREAM, which would invite every client library to send it again at once.
-            Frames.reset(output().frames(), id, Http2Error.CANCEL);
+            reset(id, Http2Error.CANCEL);
         } else if (busy >= connection.all().limits().streams()) {
             headers.skip(block);
-            Frames.reset(output().frames(), id, Http2Error.REFUSED_STREAM);
+            reset(id, Http2Error.REFUSED_STREAM);
         } else {
             Http2Head head = new Http2Head(connection.age().arrivedAt());
             headers.decode(block, head);
             if (dismissed == null || !output().repeat(dismissed, id, head.finish())) {
                 begin(open(id), head, block.length, last);
+            } else {
+                lastCutShort = id;
             }
         }
     }
@@ -178,12 +187,25 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         advance(stream, last);
     }
 
-    private void onTrailers(@Nullable Http2Stream stream, boolean last) {
-        if (stream != null && (stream.requestEnded || !last)) {
-            reset(stream, Http2Error.PROTOCOL_ERROR);
-        } else if (stream != null) {
+    private void onTrailers(int id, boolean last) throws Http2Exception {
+        Http2Stream stream = streams.get(id);
+        if (stream == null) {
+            if (!mayBeOnItsWay(id)) {
+                Http2Error error = id == lastStreamId ? Http2Error.STREAM_CLOSED : Http2Error.PROTOCOL_ERROR;
+                throw connectionError(error, "stream %d cannot be opened any more", id);
+            }
+        } else if (stream.requestEnded) {
+            reset(stream, Http2Error.STREAM_CLOSED);
+        } else if (last) {
             advance(stream, true);
+        } else {
+            reset(stream, Http2Error.PROTOCOL_ERROR);
         }
+    }
+
+    /** Whether the caller can have sent a frame on this closed stream in good faith. */
+    private boolean mayBeOnItsWay(int id) {
+        return id <= lastCutShort || input.cancels(id);
     }
 
     @Override
@@ -194,9 +216,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             windowUsedBytes = 0;
         }
         Http2Stream stream = find(id);
-        if (stream != null && stream.requestEnded) {
+        if (stream == null) {
+            if (!mayBeOnItsWay(id)) {
+                reset(id, Http2Error.STREAM_CLOSED);
+            }
+        } else if (stream.requestEnded) {
             reset(stream, Http2Error.STREAM_CLOSED);
-        } else if (stream != null) {
+        } else {
             Inbound request = stream.receiving;
             if (request != null) {
                 int before = request.heldBytes();
@@ -213,6 +239,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         Inbound request = stream.receiving;
         if (request != null && (last || request.defect() != null)) {
             stopReceiving(stream, request);
+            request.notReadyBefore(connection.age().arrivedAt());
             if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
                     && stream.declaredBodyBytes != request.body().length) {
                 request.spoil(Defect.MALFORMED);
@@ -228,7 +255,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private void serve(Http2Stream stream, Inbound request) {
         boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
+        stream.serving = request;
+        stream.malformed = request.defect() == Defect.MALFORMED;
         connection.all().handler().handle(request, answer -> {
+            stream.serving = null;
             connection.requestEnded();
             if (!stream.closed) {
                 output().answer(stream, answer, headOnly);
@@ -241,7 +271,10 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private void onAnswerSent(Http2Stream stream) {
-        if (stream.requestEnded) {
+        if (stream.malformed) {
+            // RFC 9113, 8.1.1, asks for the reset, and allows the answer that explains it.
+            reset(stream, Http2Error.PROTOCOL_ERROR);
+        } else if (stream.requestEnded) {
             close(stream);
         } else {
             reset(stream, Http2Error.NO_ERROR);
@@ -249,8 +282,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private void reset(Http2Stream stream, Http2Error error) {
-        Frames.reset(output().frames(), stream.id, error);
+        reset(stream.id, error);
         close(stream);
+    }
+
+    private void reset(int id, Http2Error error) {
+        Frames.reset(output().frames(), id, error);
+        lastCutShort = Math.max(lastCutShort, id);
     }
 
     private void close(Http2Stream stream) {
@@ -262,12 +300,24 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             stopReceiving(stream, unfinished);
             connection.requestEnded();
         }
+        cancel(stream);
         if (closing) {
             connection.flushSoon();
         }
     }
 
-    /** Null if the stream has been closed: frames that were on their way by then are ignored. */
+    @Override
+    public void cancelRequests() {
+        List.copyOf(streams.values()).forEach(Http2Session::cancel);
+    }
+
+    private static void cancel(Http2Stream stream) {
+        if (stream.serving != null) {
+            stream.serving.cancellation().cancel();
+        }
+    }
+
+    /** Null if the stream has been closed. */
     private @Nullable Http2Stream find(int id) throws Http2Exception {
         if (id > lastStreamId || id % 2 == 0) {
             throw connectionError(Http2Error.PROTOCOL_ERROR, "stream %d has not been opened", id);
@@ -277,6 +327,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void onReset(int id) throws Http2Exception {
+        input.passedReset(id);
         Http2Stream stream = find(id);
         if (stream != null) {
             close(stream);

@@ -12,6 +12,11 @@ final class Http2Stream {
     @Nullable
     Inbound receiving;
 
+    /** The request, from then until it is answered. */
+    @Nullable
+    Inbound serving;
+
+    boolean malformed;
     long receivingSinceSweep;
     long declaredBodyBytes = ANY_LENGTH;
     boolean requestEnded;

@@ -26,6 +26,7 @@ final class Http2Upgrade {
     /** The caller's settings if the request asks for HTTP/2 properly; otherwise null. */
     static @Nullable Http2Settings askedBy(ChannelHandlerContext context, HttpRequest head) {
         if (!head.headers().containsValue(HttpHeaderNames.UPGRADE, Http2CodecUtil.HTTP_UPGRADE_PROTOCOL_NAME, true)
+                || head.protocolVersion().equals(HttpVersion.HTTP_1_0)
                 || context.pipeline().get(SslHandler.class) != null) {
             return null;
         }

@@ -1,14 +1,19 @@
 package dev.tallowpay.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.AsciiString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One request, whichever protocol brought it. */
+/** One request, whichever protocol brought it. Each char of its texts is one byte from the wire. */
 public final class Inbound {
     /** Why a request could not be received whole. It is still handed on, to be answered. */
     public enum Defect {
         MALFORMED,
+        BAD_HOST,
+        UNKNOWN_VERSION,
+        UNKNOWN_TRANSFER_CODING,
+        TARGET_TOO_LONG,
         HEADERS_TOO_LARGE,
         BODY_TOO_LARGE,
         TOO_SLOW
@@ -19,10 +24,13 @@ public final class Inbound {
     /** Roughly what a request and its stream take on the heap, apart from their text. */
     private static final int OVERHEAD_BYTES = 640;
 
-    private final String method;
+    private final AsciiString method;
     private final String target;
     private final long arrivedAt;
-    private final @Nullable CharSequence[] headers = new CharSequence[Header.IN_REQUESTS];
+    private final @Nullable AsciiString[] headers = new AsciiString[Header.IN_REQUESTS];
+    private final Cancellation cancellation = new Cancellation();
+    private long readyAt;
+    private @Nullable AsciiString paddedKey;
     private @Nullable Header repeated;
     private @Nullable Defect defect;
     private int headerBytes;
@@ -31,25 +39,44 @@ public final class Inbound {
     private int bodyLength;
 
     public Inbound(CharSequence method, CharSequence target, long arrivedAt) {
-        this.method = method.toString();
+        this.method = AsciiString.of(method);
         this.target = target.toString();
         this.arrivedAt = arrivedAt;
+        this.readyAt = arrivedAt;
+        if (!Syntax.isToken(this.method) || !Syntax.isTarget(AsciiString.of(target))) {
+            spoil(Defect.MALFORMED);
+        } else if (target.length() > HttpLimits.HEADER_BYTES) {
+            spoil(Defect.TARGET_TOO_LONG);
+        }
     }
 
     /** Returns whether it is a header that the API reads. */
-    public boolean addHeader(CharSequence name, CharSequence value) {
+    public boolean addHeader(CharSequence name, CharSequence text) {
+        AsciiString asSent = AsciiString.of(text);
+        AsciiString value = Syntax.withoutPadding(asSent);
         headerBytes += name.length() + value.length();
         if (headerBytes > HttpLimits.HEADER_BYTES) {
             spoil(Defect.HEADERS_TOO_LARGE);
         }
-        Header header = Header.inRequests(name);
-        if (header != null) {
-            if (headers[header.ordinal()] != null) {
-                repeated = header;
-            }
-            headers[header.ordinal()] = value;
+        if (!Syntax.isFieldValue(value)) {
+            spoil(Defect.MALFORMED);
+            return false;
         }
-        return header != null;
+        Header header = Header.inRequests(name);
+        if (header == null) {
+            return false;
+        }
+        AsciiString earlier = headers[header.ordinal()];
+        if (earlier != null && header.isList()) {
+            value = defect == null ? earlier.concat(", ").concat(value) : earlier;
+        } else if (earlier != null) {
+            repeated = header;
+        }
+        headers[header.ordinal()] = value;
+        if (header == Header.IDEMPOTENCY_KEY && value.length() < asSent.length()) {
+            paddedKey = asSent;
+        }
+        return true;
     }
 
     public void addContent(ByteBuf content) {
@@ -71,6 +98,21 @@ public final class Inbound {
         }
     }
 
+    /** Call when the headers have ended, of a request that must name its host. */
+    void requireHost() {
+        AsciiString host = header(Header.HOST);
+        if (host == null || repeated == Header.HOST || !Syntax.isHost(host)) {
+            spoil(Defect.BAD_HOST);
+        }
+    }
+
+    /** Until then the request waited for its caller, or for the caller's earlier requests, and not for us. */
+    void notReadyBefore(long moment) {
+        if (moment - readyAt > 0) {
+            readyAt = moment;
+        }
+    }
+
     /** Notes the size of the buffers of which the headers are views. */
     void keepsAlive(int bytes) {
         keptAliveBytes = bytes;
@@ -81,21 +123,30 @@ public final class Inbound {
     }
 
     public boolean methodIs(String name) {
-        return method.equals(name);
+        return method.contentEquals(name);
     }
 
     public String target() {
         return target;
     }
 
-    /** The earliest moment at which the request could have reached this machine. */
+    /** The earliest moment at which the request's headers could have reached this machine. Its deadline counts from here. */
     public long arrivedAt() {
         return arrivedAt;
     }
 
-    /** Each char of the value is one byte from the wire. */
-    public @Nullable CharSequence header(Header header) {
+    /** The earliest moment at which it could have been served. Only a wait since then says that the gateway is behind. */
+    public long readyAt() {
+        return readyAt;
+    }
+
+    public @Nullable AsciiString header(Header header) {
         return headers[header.ordinal()];
+    }
+
+    /** The {@code Idempotency-Key} as it was sent, if it came with white space around it. Only HTTP/2 delivers that. */
+    public @Nullable AsciiString paddedKey() {
+        return paddedKey;
     }
 
     /** A header that came more than once, which makes the request ambiguous. */
@@ -105,6 +156,10 @@ public final class Inbound {
 
     public @Nullable Defect defect() {
         return defect;
+    }
+
+    public Cancellation cancellation() {
+        return cancellation;
     }
 
     public byte[] body() {

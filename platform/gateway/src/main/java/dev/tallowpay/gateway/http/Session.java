@@ -11,6 +11,9 @@ interface Session {
     /** Gives up on requests that began in or before this sweep and are still incomplete. */
     void abandonRequestsFrom(long sweep);
 
+    /** The caller has closed its end, and may no longer be listening. */
+    void cancelRequests();
+
     /** Asks the caller to send no more requests here, and serves those that are on their way. */
     void announceClose();
 

@@ -170,6 +170,7 @@ public final class FrameReader {
             case Http2FrameTypes.PRIORITY -> {
                 check(stream != 0);
                 checkSize(length == PRIORITY_ENTRY_LENGTH);
+                checkDependency(in, payload, stream);
             }
             case Http2FrameTypes.CONTINUATION, Http2FrameTypes.PUSH_PROMISE -> check(false);
             default -> {}
@@ -180,7 +181,11 @@ public final class FrameReader {
         int priority = flagged(head, Http2Flags.PRIORITY) ? PRIORITY_ENTRY_LENGTH : 0;
         int padding = padding(in, start, head, priority);
         byte[] block = new byte[length(head) - padding - priority];
-        in.getBytes(start + FRAME_HEADER_LENGTH + Math.min(padding, 1) + priority, block, 0, block.length);
+        int fields = start + FRAME_HEADER_LENGTH + Math.min(padding, 1);
+        if (priority > 0) {
+            checkDependency(in, fields, stream(in, start));
+        }
+        in.getBytes(fields + priority, block, 0, block.length);
         for (int at = endOfFrame(start, head); at < end; ) {
             int more = length(head(in, at));
             block = Arrays.copyOf(block, block.length + more);
@@ -220,6 +225,10 @@ public final class FrameReader {
 
     private static int stream(ByteBuf in, int at) {
         return in.getInt(at + 5) & Integer.MAX_VALUE;
+    }
+
+    private static void checkDependency(ByteBuf in, int at, int stream) throws Http2Exception {
+        check((in.getInt(at) & Integer.MAX_VALUE) != stream);
     }
 
     private static void check(boolean allowed) throws Http2Exception {

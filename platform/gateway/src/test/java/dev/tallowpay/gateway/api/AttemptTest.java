@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
@@ -97,6 +98,35 @@ class AttemptTest {
                 .isEqualTo(attemptOf(plain).head().intention())
                 .isNotEqualTo(attemptOf(plain.as("shopper:bob")).head().intention())
                 .isNotEqualTo(attemptOf(plain.key("other")).head().intention());
+    }
+
+    @Test
+    void aByteOrderMarkIsPassedOver() throws Exception {
+        Call plain = Call.checkout("k");
+
+        assertThat(requestOf(plain.body("\uFEFF" + Call.CHECKOUT)).getFingerprint())
+                .isEqualTo(requestOf(plain).getFingerprint());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KEY_STATE_OPEN, 'k'", "KEY_STATE_APPLIED, ' k '", "KEY_STATE_NOT_APPLIED, ' k '"})
+    void aKeyKeepsItsPaddingOnlyIfItWasSettledSo(KeyState stored, String key) throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(Call.checkout(" k "));
+            HeldEdge.Held lookUp = edge.next();
+            lookUp.answer(gateway, TestGateway.answer(Response.newBuilder().setKeyState(stored)));
+
+            assertThat(((Request) lookUp.attempt().request()).getKey()).isEqualTo(" k ");
+            assertThat(((Request) edge.next().attempt().request()).getKey()).isEqualTo(key);
+        }
+    }
+
+    @Test
+    void aWriteIsRefusedIfItsPaddedKeyCannotBeLookedUp() throws Exception {
+        Answer answer = answerTo(Call.checkout("k "), new Verdict(new Reply.Unknown(Cause.STALLED), 0, null));
+
+        assertThat(answer.headers()).containsEntry("outcome", "refused").containsKey("retry-after");
+        assertThat(edge.waiting()).isZero();
     }
 
     @Test

@@ -1,6 +1,8 @@
 package dev.tallowpay.gateway.api;
 
 import static dev.tallowpay.gateway.kit.Call.CHECKOUT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.auth.TokenMint;
@@ -10,9 +12,11 @@ import dev.tallowpay.gateway.kit.HeldEdge;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,7 +29,7 @@ class BadRequestTest {
 
     record Bad(Call call, int status, String code, String cause) {}
 
-    static Stream<Bad> cases() {
+    static Stream<Bad> cases() throws IOException {
         Call good = Call.checkout("k");
         String expired = new TokenMint(Call.TOKEN_KEY).mint("shopper:ann", Instant.ofEpochSecond(1_000));
         String foreign = new TokenMint(new byte[32]).mint("shopper:ann", Instant.MAX);
@@ -34,6 +38,22 @@ class BadRequestTest {
                 new Bad(good.body(""), 400, "malformed_json", "empty"),
                 new Bad(good.body("{\"merchant\":"), 400, "malformed_json", "column"),
                 new Bad(good.body(CHECKOUT + "{}"), 400, "malformed_json", "after the end"),
+                new Bad(good.body(CHECKOUT.getBytes(UTF_16)), 400, "malformed_json", "byte order mark of UTF-16"),
+                new Bad(
+                        good.body(CHECKOUT.replace("m1", "\u00c1\u00ad1").getBytes(ISO_8859_1)),
+                        400,
+                        "malformed_json",
+                        "UTF-8"),
+                new Bad(good.body(gzipped(CHECKOUT)), 415, "encoded_body", "gzipped"),
+                new Bad(
+                        good.body(gzipped(CHECKOUT)).set("content-encoding", "gzip"),
+                        415,
+                        "encoded_body",
+                        "Content-Encoding"),
+                new Bad(good.set("if-match", "\"v1\""), 412, "precondition_failed", "If-Match"),
+                new Bad(good.set("if-none-match", "*"), 412, "precondition_failed", "If-None-Match"),
+                new Bad(Call.of("GET", "/" + "p".repeat(9_000)), 414, "target_too_long", "8192"),
+                field(Call.of("POST", "/v1/keys/k%20/close").as("shopper:ann"), "spaces around it"),
                 field(good.body("[]"), "must be an object"),
                 field(good.body("{}"), "merchant is missing"),
                 field(good.body(CHECKOUT.replace(":2}", ":0}")), "quantity must be from 1"),
@@ -80,6 +100,14 @@ class BadRequestTest {
                 new Bad(Call.of("PUT", "/v1/checkouts"), 405, "wrong_method", "POST"),
                 new Bad(good.body(CHECKOUT + " ".repeat(40_000)), 413, "body_too_large", "32768"),
                 new Bad(good.set("cookie", "c".repeat(9_000)), 431, "headers_too_large", "8192"));
+    }
+
+    private static byte[] gzipped(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
+            gzip.write(text.getBytes(ISO_8859_1));
+        }
+        return bytes.toByteArray();
     }
 
     private static Bad field(Call call, String cause) {

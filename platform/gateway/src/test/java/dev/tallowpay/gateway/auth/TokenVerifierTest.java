@@ -25,6 +25,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenVerifierTest {
@@ -79,6 +80,30 @@ class TokenVerifierTest {
         assertThat(token.getJWTClaimsSet().getSubject()).isEqualTo("shopper:a\"é");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "tallowpay"           | true
+            ["mail","tallowpay"]  | true
+            "mail"                | false
+            "Tallowpay"           | false
+            ["mail"]              | false
+            []                    | false
+            [["tallowpay"]]       | false
+            {"aud":"tallowpay"}   | false
+            null                  | false""")
+    void aTokenWithAnAudienceMustNameUs(String audience, boolean accepted) {
+        Check check = check(signed(HS256, CLAIMS.replace("}", ",\"aud\":" + audience + "}")));
+
+        assertThat(check instanceof Valid).isEqualTo(accepted);
+    }
+
+    @Test
+    void refusesAnOverlongSpellingOfASubject() {
+        byte[] claims = CLAIMS.replace("ann", "\u00c1\u00a1nn").getBytes(ISO_8859_1);
+
+        assertThat(check(signed(HS256.getBytes(UTF_8), claims))).isInstanceOf(Invalid.class);
+    }
+
     @Test
     void expiresAtExp() {
         assertThat(check(signed(HS256, CLAIMS.replace("2000", "1000.5")))).isInstanceOf(Valid.class);
@@ -100,6 +125,8 @@ class TokenVerifierTest {
                 "{\"sub\":\"ann\",\"exp\":2000}",
                 "{\"sub\":\"shopper:\",\"exp\":2000}",
                 "{\"exp\":2000}",
+                "{\"sub\":\"shopper:ann\",\"exp\":2000}{}",
+                "{\"sub\":\"shopper:ann\",\"exp\":2000,\"nbf\":\"1\"}",
                 "{\"sub\":\"shopper:ann\",\"exp\":2000"
             })
     void refusesIncompleteClaims(String claims) {

@@ -36,7 +36,11 @@ class ArrivalTest {
 
     private final Map<String, Long> arrivals = new ConcurrentHashMap<>();
 
+    private final Map<String, Long> deadlines = new ConcurrentHashMap<>();
     private final Edge edge = (attempt, done) -> {
+        deadlines.put(
+                ((Request) attempt.request()).getKey(),
+                attempt.head().deadline().nanos());
         arrivals.put(((Request) attempt.request()).getKey(), attempt.head().arrivedAt());
         done.accept(TestGateway.receipt(attempt));
     };
@@ -99,16 +103,18 @@ class ArrivalTest {
 
     @ParameterizedTest
     @EnumSource
-    void partlyRead(Protocol protocol) throws Exception {
+    void aSlowBodySpendsItsDeadlineButIsNoSignOfAQueue(Protocol protocol) throws Exception {
         try (Wire wire = warm(protocol, gateway.socket())) {
             byte[] request = wire.encode(Call.checkout("k"));
             wire.write(Arrays.copyOf(request, request.length - 5));
             Thread.sleep(FREEZE_MILLIS);
             long finishedAt = System.nanoTime();
+            letTurnsPass(gateway);
             wire.write(Arrays.copyOfRange(request, request.length - 5, request.length));
             wire.read();
 
-            assertThat(arrivals.get("k")).isLessThan(finishedAt - FREEZE_MILLIS * 1_000_000);
+            assertThat(deadlines.get("k")).isLessThan(finishedAt + (2_000 - FREEZE_MILLIS) * 1_000_000);
+            assertThat(arrivals.get("k")).isGreaterThanOrEqualTo(finishedAt);
         }
     }
 

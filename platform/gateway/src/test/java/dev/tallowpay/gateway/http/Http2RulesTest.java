@@ -73,10 +73,10 @@ class Http2RulesTest {
         assertThat(wire.read().json().path("total").asLong()).isEqualTo(2598);
     }
 
-    /** Each of these has a 16,000-byte :authority, which nobody reads, and a path that keeps its whole block alive. */
+    /** Each of these has a 16,000-byte :scheme, which nobody reads, and a path that keeps its whole block alive. */
     @Test
     void unfinishedRequestsAreChargedForTheirWholeHeaderBlocks() {
-        byte[] block = join(hex("83 86 04022f78 017f817c"), new byte[16_000]);
+        byte[] block = join(hex("83 010161 04022f78 067f817c"), new byte[16_000]);
 
         assertThatThrownBy(() -> {
                     for (int stream = 1; stream < 2 * 100; stream += 2) {

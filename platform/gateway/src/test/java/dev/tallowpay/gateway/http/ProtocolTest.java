@@ -99,6 +99,42 @@ class ProtocolTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void theEdgeLearnsThatACallerHasClosedItsConnection(Protocol protocol) throws Exception {
+        CompletableFuture<Void> cancelled;
+        try (Wire wire = protocol.over(gateway.socket())) {
+            wire.send(Call.checkout("k"));
+            cancelled = cancellationOf(edge.next());
+            assertThat(cancelled).isNotDone();
+        }
+
+        cancelled.get(30, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void theEdgeLearnsWhichStreamWasReset() throws Exception {
+        try (Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
+            wire.send(Call.checkout("kept"));
+            wire.send(Call.checkout("reset"));
+            CompletableFuture<Void> kept = cancellationOf(edge.next());
+            CompletableFuture<Void> reset = cancellationOf(edge.next());
+
+            wire.cancelLast();
+
+            reset.get(30, TimeUnit.SECONDS);
+            assertThat(kept).isNotDone();
+        }
+    }
+
+    private CompletableFuture<Void> cancellationOf(HeldEdge.Held held) {
+        return gateway.onLoop(() -> {
+            CompletableFuture<Void> cancelled = new CompletableFuture<>();
+            held.attempt().cancellation().onCancel(() -> cancelled.complete(null));
+            return cancelled;
+        });
+    }
+
     @Test
     void nothingAfterAnAmbiguousLengthIsServed() throws Exception {
         try (Http1Wire wire = new Http1Wire(gateway.socket())) {

@@ -52,7 +52,11 @@ public record Call(String method, String target, List<Map.Entry<String, String>>
     }
 
     public Call body(String text) {
-        return new Call(method, target, headers, text.getBytes(UTF_8));
+        return body(text.getBytes(UTF_8));
+    }
+
+    public Call body(byte[] bytes) {
+        return new Call(method, target, headers, bytes);
     }
 
     @Override

@@ -16,7 +16,7 @@ public final class GatewayRole implements Role {
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
-        Api api = new Api(settings.tokenKey(), node.roster().shards(), edge, node.loop(), node.metrics());
+        Api api = new Api(settings.tokenKeys(), node.roster().shards(), edge, node.loop(), node.metrics());
         this.server = new HttpServer(node.loop(), settings.limits(), settings.tls(), api, node.metrics());
         this.bound = server.listen(settings.address()).addListener(result -> {
             if (!result.isSuccess()) {

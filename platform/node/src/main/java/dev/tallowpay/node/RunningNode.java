@@ -4,6 +4,7 @@ import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.RateFile;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.pricing.PricingRole;
@@ -90,7 +91,7 @@ final class RunningNode {
             case GATEWAY -> {
                 GatewaySettings settings = new GatewaySettings(
                         new InetSocketAddress(self.address().getAddress(), config.httpPort()),
-                        Files.readAllBytes(config.tokenKey()),
+                        TokenKeys.of(Files.readAllBytes(config.tokenKey())),
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> {

@@ -56,6 +56,13 @@ final class Answers {
         };
     }
 
+    /** It depends on neither load nor other tiers, or a balancer would drop every gateway over a stall behind them. */
+    Outbound readiness(boolean ready) {
+        return ready
+                ? new Outbound(200, JSON, writer.object(json -> json.writeStringField("state", "ready")))
+                : hinted(problem(Problem.UNAVAILABLE, "this gateway is stopping", _ -> {}), 0, null);
+    }
+
     /** For an attempt that the edge dismissed. */
     Outbound unread(boolean write, RandomGenerator random) {
         return hinted(refused(Problem.UNREAD, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
@@ -36,11 +37,18 @@ public final class Api implements RequestHandler {
     private final ApiMetrics metrics;
     private final byte[] openApi = readOpenApi();
 
-    public Api(byte[] tokenKey, int shards, Edge edge, Clock clock, PrometheusRegistry registry) {
+    private boolean draining;
+
+    public Api(TokenKeys keys, int shards, Edge edge, Clock clock, PrometheusRegistry registry) {
         this.edge = edge;
         this.clock = clock;
-        this.attempts = new AttemptReader(tokenKey, new Placement(shards), random);
+        this.attempts = new AttemptReader(keys, new Placement(shards), random);
         this.metrics = new ApiMetrics(registry);
+    }
+
+    @Override
+    public void beginDraining() {
+        draining = true;
     }
 
     @Override
@@ -70,6 +78,8 @@ public final class Api implements RequestHandler {
                 exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.allowed()));
             } else if (route == Route.OPENAPI) {
                 exchange.end(new Outbound(200, Answers.JSON, openApi));
+            } else if (route == Route.READY) {
+                exchange.end(answers.readiness(!draining));
             } else {
                 attempt(request, target, exchange.requestId, exchange);
             }

@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
@@ -26,9 +27,9 @@ final class AttemptReader {
     private final Placement placement;
     private final RandomGenerator random;
 
-    AttemptReader(byte[] tokenKey, Placement placement, RandomGenerator random) {
-        this.tokens = new TokenVerifier(tokenKey);
-        this.hashes = new Hashes(tokenKey);
+    AttemptReader(TokenKeys keys, Placement placement, RandomGenerator random) {
+        this.tokens = new TokenVerifier(keys);
+        this.hashes = new Hashes(keys.salt());
         this.placement = placement;
         this.random = random;
     }

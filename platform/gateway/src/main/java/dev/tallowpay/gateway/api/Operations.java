@@ -60,7 +60,7 @@ final class Operations {
             case LIST_EVENTS -> request.setListEvents(page(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));
             case CLOSE_KEY -> request.setCloseKey(NOTHING).setKey(keyIn(target));
-            case OPENAPI -> throw new IllegalArgumentException("no tier serves " + target.route());
+            case OPENAPI, READY -> throw new IllegalArgumentException("no tier serves " + target.route());
         };
     }
 

@@ -21,7 +21,9 @@ enum Route {
     LOOK_UP_KEY("GET", "/v1/keys/{key}", OperationCase.LOOK_UP_KEY),
     CLOSE_KEY("POST", "/v1/keys/{key}/close", OperationCase.CLOSE_KEY),
     /** Answered by the gateway itself. */
-    OPENAPI("GET", "/openapi.json", OperationCase.OPERATION_NOT_SET);
+    OPENAPI("GET", "/openapi.json", OperationCase.OPERATION_NOT_SET),
+    /** For balancers; also answered here. */
+    READY("GET", "/readyz", OperationCase.OPERATION_NOT_SET);
 
     static final Route[] ALL = values();
 

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +43,16 @@ public final class TokenVerifier {
     private static final int SIGNATURE_CHARS = 43;
     private static final String AUDIENCE = "tallowpay";
 
-    private final Mac mac;
+    private final Supplier<List<byte[]>> accepted;
+    private List<byte[]> keys = List.of();
+    private List<Mac> macs = List.of();
 
     /** Issuers use one header for all their tokens, so the last good one rarely needs parsing again. */
     private byte[] goodHeader = TokenMint.HEADER.getBytes(US_ASCII);
 
-    public TokenVerifier(byte[] key) {
-        this.mac = Hs256.mac(key);
+    public TokenVerifier(TokenKeys keys) {
+        this.accepted = keys.accepted();
+        followRotation();
     }
 
     /** Checks the token that fills {@code text} from {@code start} up to {@code end}. */
@@ -60,9 +65,7 @@ public final class TokenVerifier {
         if (claimsEnd <= headerEnd || text[claimsEnd] != '.') {
             return new Invalid("the token is not a JWT signed with HS256");
         }
-        mac.update(text, start, claimsEnd - start);
-        // Comparing the encoded form leaves a signature only one spelling.
-        if (!MessageDigest.isEqual(ENCODER.encode(mac.doFinal()), Arrays.copyOfRange(text, claimsEnd + 1, end))) {
+        if (!signedByUs(text, start, claimsEnd, end)) {
             return new Invalid("the token was not signed with this cluster's key");
         }
         try {
@@ -75,6 +78,27 @@ public final class TokenVerifier {
             return checkClaims(text, headerEnd + 1, claimsEnd, nowEpochMillis / 1000.0);
         } catch (IOException | IllegalArgumentException e) {
             return new Invalid("the token's header and claims must be JSON objects in base64url, without padding");
+        }
+    }
+
+    private boolean signedByUs(byte[] text, int start, int claimsEnd, int end) {
+        followRotation();
+        for (Mac mac : macs) {
+            mac.update(text, start, claimsEnd - start);
+            // Comparing the encoded form leaves a signature only one spelling.
+            if (MessageDigest.isEqual(ENCODER.encode(mac.doFinal()), Arrays.copyOfRange(text, claimsEnd + 1, end))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.
+    private void followRotation() {
+        List<byte[]> current = accepted.get();
+        if (current != keys) {
+            keys = current;
+            macs = current.stream().map(Hs256::mac).toList();
         }
     }
 

@@ -158,6 +158,7 @@ final class Connections {
     /** Runs {@code done} once the callers, or the steps that the server takes next, have closed everything. */
     void announceClose(Runnable done) {
         closing = true;
+        handler.beginDraining();
         whenEmpty = done;
         snapshot().forEach(Connection::announceClose);
         reportIfEmpty();

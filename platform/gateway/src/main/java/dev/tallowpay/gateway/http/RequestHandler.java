@@ -8,6 +8,9 @@ public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
     void handle(Inbound request, Consumer<Outbound> respond);
 
+    /** The server has closed its port, and serves what it has. */
+    default void beginDraining() {}
+
     /** Whether the requests in some input are ended without an answer. Asked at every read and accept, and of old input for every request. */
     default boolean abandons(long waitingSince, boolean wasCutOff) {
         return false;

@@ -8,6 +8,7 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
@@ -55,7 +56,7 @@ final class Stage implements AutoCloseable {
             pricing.advertise(Standing.SERVING);
         });
         gateway = start(Tier.GATEWAY, pricing.address(), secret);
-        var settings = new GatewaySettings(ANY_PORT, secret, tls, HttpLimits.DEFAULT);
+        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(secret), tls, HttpLimits.DEFAULT);
         role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
                 .join();
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
@@ -51,7 +52,7 @@ class ParserPropertiesTest {
 
     private final List<Attempt> attempts = new ArrayList<>();
     private final Api api = new Api(
-            Call.TOKEN_KEY,
+            TokenKeys.of(Call.TOKEN_KEY),
             4,
             (attempt, done) -> {
                 attempts.add(attempt);

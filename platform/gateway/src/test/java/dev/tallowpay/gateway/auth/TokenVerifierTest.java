@@ -19,6 +19,7 @@ import dev.tallowpay.gateway.kit.Mutations;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -34,7 +35,8 @@ class TokenVerifierTest {
     private static final String HS256 = "{\"alg\":\"HS256\"}";
     private static final String CLAIMS = "{\"sub\":\"shopper:ann\",\"exp\":2000}";
 
-    private final TokenVerifier verifier = new TokenVerifier(KEY);
+    private List<byte[]> keys = List.of(KEY);
+    private final TokenVerifier verifier = new TokenVerifier(new TokenKeys(() -> keys, KEY));
 
     private Check check(String token) {
         byte[] padded = ("xx" + token + "yy").getBytes(ISO_8859_1);
@@ -102,6 +104,22 @@ class TokenVerifierTest {
         byte[] claims = CLAIMS.replace("ann", "\u00c1\u00a1nn").getBytes(ISO_8859_1);
 
         assertThat(check(signed(HS256.getBytes(UTF_8), claims))).isInstanceOf(Invalid.class);
+    }
+
+    @Test
+    void followsARotationAndAcceptsBothKeysMeanwhile() {
+        byte[] next = "n".repeat(32).getBytes(UTF_8);
+        String older = signed(HS256, CLAIMS);
+        String newer = new TokenMint(next).mint("shopper:ann", NOW.plusSeconds(1));
+        assertThat(check(older)).isInstanceOf(Valid.class);
+        assertThat(check(newer)).isInstanceOf(Invalid.class);
+
+        keys = List.of(next, KEY);
+        assertThat(List.of(check(older), check(newer))).containsOnly(new Valid("shopper:ann"));
+
+        keys = List.of(next);
+        assertThat(check(older)).isInstanceOf(Invalid.class);
+        assertThat(check(newer)).isInstanceOf(Valid.class);
     }
 
     @Test

@@ -133,11 +133,40 @@ class Http2RulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"content-length,5", "content-length,-1", "content-length,x", "transfer-encoding,chunked", ":status,200"
+    @CsvSource({
+        "content-length,5",
+        "content-length,-1",
+        "content-length,x",
+        "transfer-encoding,chunked",
+        ":status,200",
+        ":scheme,http",
+        "Upper-Case,x",
+        "te,gzip",
+        "keep-alive,1"
     })
     void aMalformedRequestCostsOnlyItself(String name, String value) throws Exception {
         assertThat(wire.call(Call.checkout("bad").add(name, value)).code()).isEqualTo("malformed_request");
         assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);
+        assertThat(wire.resets).containsExactly((int) Http2Error.PROTOCOL_ERROR.code());
+    }
+
+    @Test
+    void framesOnAFinishedStreamAreAnError() throws Exception {
+        wire.call(DOCUMENT);
+        wire.write(frame(HEADERS, END_HEADERS, 1, hex("82")));
+
+        assertThat(goAwayError()).isEqualTo(Http2Error.STREAM_CLOSED);
+    }
+
+    @Test
+    void framesThatCrossedOurResetAreIgnored() throws Exception {
+        wire.write(wire.encodeHeaders(Call.checkout("k").set("content-length", "99999")));
+        assertThat(wire.read().status()).isEqualTo(413);
+        wire.write(
+                join(frame(DATA, 0, 1, new byte[1]), frame(HEADERS, END_HEADERS | END_STREAM, 1, hex("0001780179"))));
+
+        assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);
+        assertThat(wire.resets).containsExactly((int) Http2Error.NO_ERROR.code());
     }
 
     @ParameterizedTest
@@ -148,6 +177,7 @@ class Http2RulesTest {
         "000001 01 04 00000002 82, PROTOCOL_ERROR", // An even stream.
         "000002 01 0c 00000001 0282, PROTOCOL_ERROR", // More padding than frame.
         "000001 01 24 00000001 82, PROTOCOL_ERROR", // No room for the priority.
+        "000005 02 00 00000001 0000000100, PROTOCOL_ERROR", // A stream that depends on itself.
         "000001 01 04 00000001 80, COMPRESSION_ERROR",
         "000001 01 00 00000001 82 000000 04 00 00000000, PROTOCOL_ERROR", // A frame within a header block.
         "000001 09 04 00000001 82, PROTOCOL_ERROR", // A continuation of nothing.

@@ -288,6 +288,18 @@ class ProtocolTest {
         }
     }
 
+    @Test
+    void aBalancerNeedsNoTokenToLearnThatAGatewayIsStopping() throws Exception {
+        try (Wire probe = Protocol.HTTP_1.over(gateway.socket())) {
+            assertThat(probe.call(Call.of("GET", "/readyz")).status()).isEqualTo(200);
+
+            CompletableFuture<Void> stopped = gateway.stop();
+
+            assertThat(probe.call(Call.of("GET", "/readyz")).status()).isEqualTo(503);
+            stopped.get(20, TimeUnit.SECONDS);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void garbledBytesCostOnlyTheirOwnConnection(Protocol protocol) throws Exception {

@@ -10,6 +10,7 @@ import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
@@ -56,7 +57,7 @@ public final class TestGateway implements AutoCloseable {
     private TestGateway(
             Function<Node, Edge> edge, InetSocketAddress pricing, HttpLimits limits, @Nullable SslContext tls) {
         node = start(Tier.GATEWAY, pricing);
-        var settings = new GatewaySettings(ANY_PORT, Call.TOKEN_KEY, tls, limits);
+        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(Call.TOKEN_KEY), tls, limits);
         role = onLoop(() -> GatewayRole.start(node, settings, edge.apply(node)));
         while (!onLoop(role::ready)) {
             Thread.onSpinWait();

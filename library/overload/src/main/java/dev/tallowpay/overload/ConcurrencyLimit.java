@@ -11,6 +11,9 @@ public interface ConcurrencyLimit {
      */
     void sample(long now, int weight, long latencyNanos, long queuedNanos);
 
+    /** A call ended without an answer, on a path that is not known to be stalled. */
+    default void unanswered(long now, int weight, long latencyNanos) {}
+
     /** A call was turned away at the limit. */
     void reached();
 

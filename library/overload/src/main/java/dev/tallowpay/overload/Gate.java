@@ -22,10 +22,15 @@ public final class Gate {
     private int epoch;
 
     public Gate(ConcurrencyLimit limit, Clock clock) {
+        this(limit, clock, 8);
+    }
+
+    /** Fewer unanswered calls than {@code stallEvidence} prove no stall, and cost nothing. */
+    public Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence) {
         this.limit = limit;
         this.clock = clock;
         this.fairShare = new FairShare(clock.nanos());
-        this.stall = new StallDetector(clock);
+        this.stall = new StallDetector(clock, stallEvidence);
     }
 
     /**
@@ -111,6 +116,8 @@ public final class Gate {
         if (queuedNanos >= 0) {
             stall.observeLatency(now - permit.startedAt);
             limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
+        } else if (!alive && !inStall) {
+            limit.unanswered(now, permit.claim.weight(), now - permit.startedAt);
         }
     }
 

@@ -13,10 +13,8 @@ final class StallDetector {
     /** After this long without a call, it may be this process that stood still, with the answers in its socket. */
     private static final long OWN_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** Fewer calls than this prove nothing, and cost nothing. */
-    private static final int EVIDENCE = 8;
-
     private final Clock clock;
+    private final int evidence;
     private int unanswered;
     private long unansweredSince;
     private long lastSent;
@@ -24,7 +22,8 @@ final class StallDetector {
     private boolean excused;
     private long usualLatencyNanos;
 
-    StallDetector(Clock clock) {
+    StallDetector(Clock clock, int evidence) {
+        this.evidence = evidence;
         this.clock = clock;
     }
 
@@ -37,7 +36,7 @@ final class StallDetector {
         if (unanswered == 0) {
             unansweredSince = now;
         }
-        unanswered = Math.min(EVIDENCE, unanswered + 1);
+        unanswered = Math.min(evidence, unanswered + 1);
     }
 
     void progressed() {
@@ -57,7 +56,7 @@ final class StallDetector {
             unansweredSince = now;
         }
         lookedAt = now;
-        return unanswered >= EVIDENCE && now - unansweredSince > Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
+        return unanswered >= evidence && now - unansweredSince > Math.max(PATIENCE_NANOS, 2 * usualLatencyNanos);
     }
 
     /** Probes go by the clock, so a lost one is followed by another. */

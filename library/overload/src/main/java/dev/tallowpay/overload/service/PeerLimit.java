@@ -11,6 +11,12 @@ final class PeerLimit implements ConcurrencyLimit {
     /** What Tallowpay gives its payments. */
     static final Duration QUEUE_TARGET = Duration.ofMillis(40);
 
+    /**
+     * Until its first slow answer, a service that has slowed looks stalled. This many calls may wait for that answer:
+     * 3% of the least traffic over which the retry bound is judged.
+     */
+    static final int STALL_EVIDENCE = 32;
+
     /** In a mixed fleet each limit would see only a part of the throughput, so the choice must not flicker. */
     private static final long DISTRUST_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -44,6 +50,11 @@ final class PeerLimit implements ConcurrencyLimit {
             inUse.resume(now);
         }
         inUse.sample(now, weight, latencyNanos, queuedNanos);
+    }
+
+    @Override
+    public void unanswered(long now, int weight, long latencyNanos) {
+        inUse.unanswered(now, weight, latencyNanos);
     }
 
     @Override

@@ -117,9 +117,9 @@ class DoorTest {
     @Test
     void aRouteRefusesInAStallAndReopensOnTheFirstAnswer() throws UnansweredException {
         var route = new Route("ledger", clock);
-        for (int i = 0; i < 8; i++) {
+        for (int i = 0; i < PeerLimit.STALL_EVIDENCE; i++) {
             route.leave(null);
-            now += 15 * MILLI;
+            now += 120 * MILLI / PeerLimit.STALL_EVIDENCE;
         }
         now += 80 * MILLI;
         Route.Trip probe = route.leave(null);
@@ -135,7 +135,7 @@ class DoorTest {
     @Test
     void aGapWithoutCallsPassesForTheCallersOwnPauseOnlyOnce() throws UnansweredException {
         var route = new Route("ledger", clock);
-        for (int i = 0; i < 8; i++) {
+        for (int i = 0; i < PeerLimit.STALL_EVIDENCE; i++) {
             route.leave(null);
         }
         var marks = new HashMap<String, String>();
@@ -152,19 +152,19 @@ class DoorTest {
 
     @Test
     void aSilentPeersQueueIsInferredAndAReportingPeerIsBelieved() {
-        assertThat(limitAfterSlowdown(true)).isGreaterThanOrEqualTo(1024);
-        assertThat(limitAfterSlowdown(false)).isLessThan(200);
+        assertThat(limitAsLatencyClimbs(true)).isGreaterThanOrEqualTo(1024);
+        assertThat(limitAsLatencyClimbs(false)).isLessThan(200);
     }
 
-    /** A thousand answers a second, whose latency goes from 5 to 200 ms with no queueing reported. */
-    private double limitAfterSlowdown(boolean reports) {
+    /** A thousand answers a second, whose latency climbs from 5 to 200 ms within two seconds, with no queueing reported. */
+    private double limitAsLatencyClimbs(boolean reports) {
         var limit = new PeerLimit(clock);
-        for (int i = 0; i < 2000; i++) {
+        for (int i = 0; i < 3000; i++) {
             now += MILLI;
             if (!reports) {
                 limit.unreported(now);
             }
-            limit.sample(now, 1, (i < 1000 ? 5 : 200) * MILLI, 0);
+            limit.sample(now, 1, 5 * MILLI + Math.max(0, i - 1000) * MILLI * 195 / 2000, 0);
         }
         return limit.current();
     }

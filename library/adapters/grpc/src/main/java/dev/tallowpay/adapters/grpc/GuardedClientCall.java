@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
     private final Route route;
     private final @Nullable Errand errand;
+    private final TripTracer tracer;
     private final boolean stream;
     private volatile ClientCall<Q, A> call;
 
-    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand, boolean stream) {
+    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand, TripTracer tracer, boolean stream) {
+        this.tracer = tracer;
         this.stream = stream;
         this.call = call;
         this.route = route;
@@ -44,21 +46,19 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
         if (stream) {
             trip.leaveTheLimit();
         }
+        tracer.follow(trip);
         trip.mark((name, value) -> Wire.set(headers, name, value));
         try {
-            call.start(new Watcher(listener, trip), headers);
-        } catch (RuntimeException neverStarted) {
+            call.start(new Watcher(listener), headers);
+        } catch (RuntimeException | Error neverStarted) {
             trip.failed();
             throw neverStarted;
         }
     }
 
     private final class Watcher extends ForwardingClientCallListener.SimpleForwardingClientCallListener<A> {
-        private final Route.Trip trip;
-
-        Watcher(Listener<A> listener, Route.Trip trip) {
+        Watcher(Listener<A> listener) {
             super(listener);
-            this.trip = trip;
         }
 
         @Override
@@ -68,12 +68,8 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            Trouble trouble = Wire.trouble(status);
-            if (status.getCode() == Status.Code.CANCELLED) {
-                trip.failed();
-            } else {
-                trip.replied(trouble, name -> Wire.get(trailers, name));
-            }
+            tracer.end(status, trailers); // A call can fail before it has a stream to trace.
+            Trouble trouble = Wire.trouble(status, trailers);
             Status told = trouble == null
                     ? status
                     : status.withCause(

@@ -72,18 +72,6 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
                     onErrand(super::onHalfClose);
                 }
             }
-
-            @Override
-            public void onCancel() {
-                abandon();
-                super.onCancel();
-            }
-
-            @Override
-            public void onComplete() {
-                abandon(); // Counts only if something closed the call behind our back.
-                super.onComplete();
-            }
         };
     }
 
@@ -91,12 +79,18 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
     public void close(Status status, Metadata trailers) {
         closed = true;
         Stay.Admitted admitted = stay;
-        Trouble trouble = troubleOf(status);
+        Trouble trouble = Wire.trouble(status, trailers);
         if (admitted == null || isCancelled()) {
-            abandon();
             super.close(status, trailers);
         } else if (trouble == null) {
+            if (Wire.declines(status)) {
+                admitted.leaveTheLimit();
+            }
             admitted.answered();
+            if (Wire.get(trailers, Fields.RETRY_SHARE) != null && Wire.get(trailers, Fields.QUEUED_US) == null) {
+                // The handler has made an answer of a refusal from below, whose pushback was meant for this service.
+                Wire.set(trailers, Wire.PUSHBACK_MS, null);
+            }
             Wire.set(trailers, Fields.QUEUED_US, admitted.queuedMicros());
             Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
             super.close(status, trailers);
@@ -114,6 +108,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
             refuse(status, refused.hint(), new Metadata());
         } else if (decision instanceof Stay.Admitted admitted) {
             stay = admitted;
+            timer.whenClosed(admitted::abandoned);
             if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
                 admitted.leaveTheLimit();
             }
@@ -138,14 +133,10 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
                 throw thrown;
             }
             close(Wire.status(trouble).withDescription("a dependency gave no answer"), new Metadata());
+        } catch (Error bug) {
+            admitted.answered();
+            throw bug;
         }
-    }
-
-    /** {@code onError} makes UNKNOWN of any exception that is not gRPC's, such as that of a guarded HTTP call. */
-    private static @Nullable Trouble troubleOf(Status status) {
-        return status.getCode() == Status.Code.UNKNOWN && status.getCause() != null
-                ? UnansweredException.troubleBehind(status.getCause())
-                : Wire.trouble(status);
     }
 
     private void refuse(Status status, Hint hint, Metadata trailers) {
@@ -154,12 +145,5 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         Wire.set(trailers, Fields.RETRY_TICKET, hint.ticket());
         Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
         super.close(status, trailers);
-    }
-
-    private void abandon() {
-        Stay.Admitted admitted = stay;
-        if (admitted != null) {
-            admitted.abandoned();
-        }
     }
 }

@@ -3,6 +3,9 @@ package dev.tallowpay.adapters.grpc;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a call's wait for the server's executor. Interceptors run after that wait, but a tracer runs on the
@@ -19,6 +22,7 @@ final class QueueTimer extends ServerStreamTracer {
     };
 
     private final long arrivedAt = System.nanoTime();
+    private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
     private volatile long readAt = arrivedAt;
 
     @Override
@@ -29,6 +33,16 @@ final class QueueTimer extends ServerStreamTracer {
     @Override
     public void inboundMessageRead(int number, long wireBytes, long uncompressedBytes) {
         readAt = System.nanoTime();
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+        closed.complete(null);
+    }
+
+    /** The transport always reports this. A listener hears nothing if the executor is full, or after an {@link Error}. */
+    void whenClosed(Runnable action) {
+        closed.thenRun(action);
     }
 
     long arrivedAt() {

@@ -32,10 +32,12 @@ final class RouteInterceptor implements ClientInterceptor {
                 method.getFullMethodName(),
                 name -> new Route(next.authority() + "/" + name, WakefulClock.SHARED, meters));
         Errand errand = currentErrand();
+        var tracer = new TripTracer();
         return new GuardedClientCall<>(
-                next.newCall(method, bounded(options, errand)),
+                next.newCall(method, bounded(options, errand).withStreamTracerFactory(tracer)),
                 route,
                 errand,
+                tracer,
                 method.getType() != MethodDescriptor.MethodType.UNARY);
     }
 

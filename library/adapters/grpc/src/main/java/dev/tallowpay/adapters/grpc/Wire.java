@@ -1,6 +1,8 @@
 package dev.tallowpay.adapters.grpc;
 
+import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.Map;
@@ -38,13 +40,35 @@ final class Wire {
         };
     }
 
-    static @Nullable Trouble trouble(Status status) {
+    /**
+     * Why a call that ended so got no answer; null if it got one, welcome or not.
+     *
+     * <p>{@code RESOURCE_EXHAUSTED} also stands for a quota, or a message that is too large, which no retry cures. So it
+     * means overload only from a guard. And whoever sets a pushback of their own has said all there is to say.
+     */
+    static @Nullable Trouble trouble(Status status, Metadata trailers) {
+        boolean guarded = get(trailers, Fields.RETRY_SHARE) != null;
+        // A guard reports its queue with every answer, and with no refusal.
+        if (get(trailers, guarded ? Fields.QUEUED_US : PUSHBACK_MS) != null) {
+            return null;
+        }
         return switch (status.getCode()) {
-            case RESOURCE_EXHAUSTED -> Trouble.OVERLOADED;
+            case RESOURCE_EXHAUSTED -> guarded ? Trouble.OVERLOADED : troubleBehind(status);
             case UNAVAILABLE -> Trouble.UNAVAILABLE;
             case DEADLINE_EXCEEDED -> Trouble.EXPIRED;
+            // onError makes this of any exception that is not gRPC's, such as that of a guarded HTTP call.
+            case UNKNOWN -> troubleBehind(status);
             default -> null;
         };
+    }
+
+    /** Whether an answer turns the caller away, so that its speed says nothing of how long the work takes. */
+    static boolean declines(Status status) {
+        return status.getCode() == Status.Code.RESOURCE_EXHAUSTED || status.getCode() == Status.Code.UNAVAILABLE;
+    }
+
+    private static @Nullable Trouble troubleBehind(Status status) {
+        return status.getCause() == null ? null : UnansweredException.troubleBehind(status.getCause());
     }
 
     private static Metadata.Key<String> key(String name) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
+import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Trouble;
+import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
@@ -31,10 +34,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -151,7 +158,7 @@ class GrpcGuardTest {
     void aStalledPeerIsSparedNearlyAllCalls() throws Exception {
         Channel channel = open(GrpcGuard.channel(
                 InProcessChannelBuilder.forName(serve(Function.identity(), (question, reply) -> {}))));
-        for (int i = 0; i < 8; i++) {
+        for (int i = 0; i < 32; i++) {
             ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
         }
         Thread.sleep(200);
@@ -218,6 +225,92 @@ class GrpcGuardTest {
                 .intercept(MetadataUtils.newAttachHeadersInterceptor(headers)));
 
         assertThatThrownBy(() -> ask(channel)).hasMessageStartingWith("INVALID_ARGUMENT: Attempt must be");
+    }
+
+    @Test
+    void aHandlersOwnPushbackStandsAlsoFromBehindTheEdge() throws IOException {
+        ServerCalls.UnaryMethod<String, String> forbidding = (question, reply) -> {
+            handled.incrementAndGet();
+            var trailers = new Metadata();
+            Wire.set(trailers, Wire.PUSHBACK_MS, "-1");
+            reply.onError(Status.UNAVAILABLE.asRuntimeException(trailers));
+        };
+        for (String edge : List.of(
+                serve(Position.EDGE, forbidding),
+                serve(Position.EDGE, passingErrorsOn(serve(Position.INNER, forbidding))),
+                serve(Position.EDGE, passingErrorsOn(serve(Function.identity(), forbidding))))) {
+            assertThatThrownBy(() -> ask(open(retrying(edge)))).hasMessageStartingWith("UNAVAILABLE");
+            assertThat(handled.getAndSet(0)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aGuardsRefusalThatIsPassedOnWithItsTrailersIsStillBooked() throws IOException {
+        String inner = serve(Position.INNER, (question, reply) -> {
+            if (handled.getAndIncrement() == 0) {
+                reply.onError(new UnansweredException(Trouble.OVERLOADED, "no room below", null));
+            } else {
+                answer(reply, "yes");
+            }
+        });
+
+        assertThat(ask(open(retrying(serve(Position.EDGE, passingErrorsOn(inner))))))
+                .isEqualTo("yes");
+    }
+
+    /** The in-process transport has no limit on messages. The status is that of the others for one that is too large. */
+    @Test
+    void anExhaustedResourceThatNoGuardReportedIsNotRetried() throws IOException {
+        String below = serve(Function.identity(), (question, reply) -> {
+            handled.incrementAndGet();
+            reply.onError(Status.RESOURCE_EXHAUSTED
+                    .withDescription("gRPC message exceeds maximum size")
+                    .asRuntimeException());
+        });
+        for (var handler : List.of(relayTo(below), passingErrorsOn(below))) {
+            assertThatThrownBy(() -> ask(open(retrying(serve(Position.EDGE, handler)))));
+            assertThat(handled.getAndSet(0)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void placesComeBackThoughFullExecutorsDropEveryClosingCallback() throws IOException {
+        var full = new AtomicBoolean();
+        Executor dropping = task -> {
+            if (!full.get()) {
+                task.run();
+            }
+        };
+        var inFlight = new InFlight();
+        String server = serve(
+                builder -> GrpcGuard.server(builder.executor(dropping), Position.INNER, inFlight),
+                (question, reply) -> {});
+        Channel channel = open(GrpcGuard.channel(
+                InProcessChannelBuilder.forName(server).executor(dropping).offloadExecutor(Runnable::run), inFlight));
+        var call = ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?");
+        inFlight.await(2);
+
+        full.set(true);
+        call.cancel(true);
+
+        inFlight.await(0);
+    }
+
+    @Test
+    void aHandlerThatThrowsAnErrorGivesItsPlaceBack() throws IOException {
+        var inFlight = new InFlight();
+        String server = serve(builder -> GrpcGuard.server(builder, Position.INNER, inFlight), (question, reply) -> {
+            throw new AssertionError("a bug, thrown on purpose");
+        });
+
+        assertThatThrownBy(() -> ask(open(InProcessChannelBuilder.forName(server))))
+                .hasMessageStartingWith("UNKNOWN");
+        inFlight.await(0);
+    }
+
+    private ServerCalls.UnaryMethod<String, String> passingErrorsOn(String server) {
+        Channel next = open(GrpcGuard.channel(InProcessChannelBuilder.forName(server)));
+        return (question, reply) -> ClientCalls.asyncUnaryCall(next.newCall(ASK, CallOptions.DEFAULT), question, reply);
     }
 
     private void fail(String unusedQuestion, StreamObserver<String> reply) {
@@ -301,6 +394,32 @@ class GrpcGuardTest {
                 return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** The places taken at all doors and routes. */
+    private static final class InFlight implements Meters {
+        private final List<DoubleSupplier> gauges = new CopyOnWriteArrayList<>();
+
+        @Override
+        public Runnable counter(String name, Map<String, String> tags) {
+            return () -> {};
+        }
+
+        @Override
+        public void gauge(String name, Map<String, String> tags, DoubleSupplier value) {
+            if (name.endsWith("in.flight")) {
+                gauges.add(value);
+            }
+        }
+
+        void await(int places) {
+            while (gauges.stream().mapToDouble(DoubleSupplier::getAsDouble).sum() != places) {
+                assertThat(Thread.interrupted())
+                        .as("timed out waiting for %d places", places)
+                        .isFalse();
+                LockSupport.parkNanos(1_000_000);
             }
         }
     }

@@ -27,6 +27,7 @@ final class Exchange implements AutoCloseable {
     private final @Nullable Errand errand = Errand.current();
     private final HttpRequest original;
     private final Route.Trip trip;
+    private volatile @Nullable TimedBody<?> body;
 
     Exchange(Route route, HttpRequest request) throws UnansweredException {
         this.original = request;
@@ -37,8 +38,7 @@ final class Exchange implements AutoCloseable {
     HttpRequest request() {
         HttpRequest.Builder marked = HttpRequest.newBuilder(original, (name, value) -> true);
         trip.mark(marked::setHeader);
-        Optional<Duration> left = errand == null ? Optional.empty() : errand.timeLeft();
-        Stream.concat(original.timeout().stream(), left.stream())
+        Stream.concat(original.timeout().stream(), timeLeft().stream())
                 .min(Duration::compareTo)
                 .map(timeout -> timeout.compareTo(SHORTEST_TIMEOUT) < 0 ? SHORTEST_TIMEOUT : timeout)
                 .ifPresent(timeout ->
@@ -46,10 +46,17 @@ final class Exchange implements AutoCloseable {
         return marked.build();
     }
 
-    /** Discards the body of a response that will be thrown, since nobody could close it. */
-    <T> BodyHandler<T> reading(BodyHandler<T> body) {
-        return head ->
-                refusal(head.statusCode(), head.headers()) == null ? body.apply(head) : BodySubscribers.replacing(null);
+    /** Bounds the body by the errand's deadline. Discards that of a response that will be thrown, since nobody could close it. */
+    <T> BodyHandler<T> reading(BodyHandler<T> handler) {
+        return head -> {
+            var timed = new TimedBody<T>(
+                    refusal(head.statusCode(), head.headers()) == null
+                            ? handler.apply(head)
+                            : BodySubscribers.replacing(null),
+                    timeLeft().orElse(null));
+            body = timed;
+            return timed;
+        };
     }
 
     <T> HttpResponse<T> accept(HttpResponse<T> response) throws UnansweredException {
@@ -64,8 +71,16 @@ final class Exchange implements AutoCloseable {
         return response;
     }
 
-    UnansweredException unanswered(IOException failure) {
-        Trouble trouble = failure instanceof HttpTimeoutException ? Trouble.EXPIRED : Trouble.UNAVAILABLE;
+    /** What to throw for a failure. One of the body's reader, such as a full disk, is no fault of the peer's. */
+    IOException explain(IOException failure) {
+        TimedBody<?> begun = body;
+        if (begun != null && begun.failedByItself()) {
+            trip.leaveTheLimit();
+            return failure;
+        }
+        boolean late = failure instanceof HttpTimeoutException
+                || timeLeft().filter(Duration::isZero).isPresent();
+        Trouble trouble = late ? Trouble.EXPIRED : Trouble.UNAVAILABLE;
         return new UnansweredException(trouble, host() + " gave no answer: " + failure, failure);
     }
 
@@ -90,9 +105,10 @@ final class Exchange implements AutoCloseable {
     private <T> void settle(
             CompletableFuture<HttpResponse<T>> result, HttpResponse<T> response, @Nullable Throwable thrown) {
         if (thrown != null) {
-            close();
             Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-            result.completeExceptionally(cause instanceof IOException failure ? unanswered(failure) : thrown);
+            Throwable told = cause instanceof IOException failure ? explain(failure) : thrown;
+            close();
+            result.completeExceptionally(told);
             return;
         }
         try {
@@ -102,11 +118,16 @@ final class Exchange implements AutoCloseable {
         }
     }
 
-    /** A stranger's 503 may carry something that the application wants to read. */
+    /** A stranger's 503 may carry something that the application wants to read. So may one that names its own time. */
     private @Nullable Trouble refusal(int status, HttpHeaders headers) {
-        return errand != null && headers.firstValue(Fields.RETRY_SHARE).isPresent()
-                ? Trouble.ofHttpStatus(status)
-                : null;
+        boolean guarded = headers.firstValue(Fields.RETRY_SHARE).isPresent();
+        boolean ownTime = headers.firstValue("Retry-After").isPresent()
+                && headers.firstValue("Retry-After-Ms").isEmpty();
+        return errand != null && guarded && !ownTime ? Trouble.ofHttpStatus(status) : null;
+    }
+
+    private Optional<Duration> timeLeft() {
+        return errand == null ? Optional.empty() : errand.timeLeft();
     }
 
     private String host() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call that is refused, times out or loses its connection ends with an {@link UnansweredException}, whose
  * cause is the JDK's exception if there was one. On an errand, so does a guarded peer's 429, 503 or 504. Every
- * other response is returned as it is. To close the client, close the one that was wrapped. Thread-safe.
+ * other response is returned as it is. The errand's deadline also bounds the body, however it is read. To close the client, close the one that was wrapped. Thread-safe.
  */
 public final class GuardedHttpClient extends ForwardingHttpClient {
     private static final String ATTEMPT_LIMIT = "jdk.httpclient.redirects.retrylimit";
@@ -84,7 +84,7 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
             try {
                 response = client.send(exchange.request(), exchange.reading(body));
             } catch (IOException failure) {
-                throw exchange.unanswered(failure);
+                throw exchange.explain(failure);
             }
             return exchange.accept(response);
         }

@@ -2,6 +2,7 @@ package dev.tallowpay.adapters.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Door;
@@ -15,12 +16,16 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class GuardedHttpClientTest {
@@ -92,6 +97,64 @@ class GuardedHttpClientTest {
                     .run(() -> assertThatThrownBy(() -> http.send(peer.get(), BodyHandlers.discarding()))
                             .isInstanceOf(UnansweredException.class)
                             .hasMessageEndingWith("replied 429"));
+        }
+    }
+
+    @Test
+    void theDeadlineEndsABodyThatStallsHoweverItIsRead() throws IOException {
+        try (var peer = new Peer(exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('a');
+            exchange.getResponseBody().flush();
+        })) {
+            List<ThrowingCallable> reads = List.of(
+                    () -> http.send(peer.get(), BodyHandlers.ofString()),
+                    () -> http.sendAsync(peer.get(), BodyHandlers.discarding()).join(),
+                    () -> http.send(peer.get(), BodyHandlers.ofInputStream())
+                            .body()
+                            .readAllBytes());
+            for (ThrowingCallable read : reads) {
+                errand(Map.of("Deadline-Ms", "500"))
+                        .run(() -> assertThat(UnansweredException.troubleBehind(catchThrowable(read)))
+                                .isEqualTo(Trouble.EXPIRED));
+            }
+        }
+    }
+
+    @Test
+    void aBodyCutShortIsThePeersFaultAndOneThatCannotBeStoredIsNot(@TempDir Path folder) throws IOException {
+        try (var cut = new Peer(exchange -> {
+                    exchange.sendResponseHeaders(200, 2);
+                    exchange.getResponseBody().write('a');
+                    exchange.getResponseBody().flush();
+                    throw new IOException("hanging up");
+                });
+                var whole = new Peer(exchange -> {
+                    exchange.sendResponseHeaders(200, 1);
+                    exchange.getResponseBody().write('a');
+                    exchange.close();
+                })) {
+            assertThatThrownBy(() -> http.send(cut.get(), BodyHandlers.ofString()))
+                    .isInstanceOf(UnansweredException.class);
+            assertThatThrownBy(() -> http.send(whole.get(), BodyHandlers.ofFile(folder.resolve("no/such/folder"))))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(UnansweredException.class);
+        }
+    }
+
+    @Test
+    void aGuardedPeersOwnQuotaIsAnAnswer() throws Exception {
+        try (var peer = new Peer(exchange -> {
+            exchange.getResponseHeaders().set("Retry-Share", "0.1");
+            exchange.getResponseHeaders().set("Retry-After", "3600");
+            exchange.sendResponseHeaders(429, -1);
+            exchange.close();
+        })) {
+            Errand.Binding binding = errand(Map.of()).bind();
+            try (binding) {
+                assertThat(http.send(peer.get(), BodyHandlers.discarding()).statusCode())
+                        .isEqualTo(429);
+            }
         }
     }
 

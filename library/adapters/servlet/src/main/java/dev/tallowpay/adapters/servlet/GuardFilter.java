@@ -11,9 +11,6 @@ import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import dev.tallowpay.overload.service.WakefulClock;
-import jakarta.servlet.AsyncContext;
-import jakarta.servlet.AsyncEvent;
-import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
@@ -21,7 +18,6 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 
@@ -41,7 +37,7 @@ import java.io.IOException;
  * streams outside it, and give paths that should not suffer for each other a filter each.
  */
 public final class GuardFilter implements Filter {
-    private static final String STAY = GuardFilter.class.getName() + ".stay";
+    private static final String ADMITTED = GuardFilter.class.getName() + ".admitted";
 
     private final Door door;
 
@@ -59,8 +55,8 @@ public final class GuardFilter implements Filter {
             throws IOException, ServletException {
         var httpRequest = (HttpServletRequest) request;
         var httpResponse = (HttpServletResponse) response;
-        if (request.getAttribute(STAY) instanceof Stay.Admitted stay) {
-            handle(stay, httpRequest, httpResponse, chain);
+        if (request.getAttribute(ADMITTED) instanceof HintingResponse hinting) {
+            handle(hinting, httpRequest, httpResponse, chain);
         } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
             enter(httpRequest, httpResponse, chain);
         } else {
@@ -83,70 +79,35 @@ public final class GuardFilter implements Filter {
         if (decision instanceof Stay.Refused refused) {
             HintingResponse.refuse(response, refused.trouble(), refused.hint());
         } else if (decision instanceof Stay.Admitted stay) {
-            request.setAttribute(STAY, stay);
             var hinting = new HintingResponse(response, stay);
+            var guarded = new GuardedRequest(request, hinting);
+            request.setAttribute(ADMITTED, hinting);
             try {
-                handle(stay, new CarryingRequest(request, hinting), hinting, chain);
+                handle(hinting, guarded, hinting, chain);
             } finally {
-                if (request.isAsyncStarted()) {
-                    request.getAsyncContext().addListener(new Completion(stay));
-                } else {
-                    stay.answered();
-                }
+                guarded.dispatched();
             }
         }
     }
 
     private static void handle(
-            Stay.Admitted stay, HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+            HintingResponse hinting, HttpServletRequest request, HttpServletResponse response, FilterChain chain)
             throws IOException, ServletException {
-        Errand.Binding binding = stay.errand().bind();
+        Errand.Binding binding = hinting.stay.errand().bind();
         try (binding) {
             chain.doFilter(request, response);
+            if (!request.isAsyncStarted() && request.getDispatcherType() != DispatcherType.INCLUDE) {
+                hinting.seal();
+            }
         } catch (IOException | ServletException | RuntimeException thrown) {
             Trouble trouble = UnansweredException.troubleBehind(thrown);
             if (trouble == null || response.isCommitted()) {
                 throw thrown;
             }
-            HintingResponse.refuse(response, trouble, stay.unanswered());
-        }
-    }
-
-    /** Without arguments, {@code startAsync} would hand out the container's own response, which adds no hint. */
-    private static final class CarryingRequest extends HttpServletRequestWrapper {
-        private final HintingResponse response;
-
-        CarryingRequest(HttpServletRequest request, HintingResponse response) {
-            super(request);
-            this.response = response;
-        }
-
-        @Override
-        public AsyncContext startAsync() {
-            return startAsync(this, response);
-        }
-    }
-
-    /** An asynchronous request holds its place until it completes, not until the filter returns. */
-    private record Completion(Stay.Admitted stay) implements AsyncListener {
-        @Override
-        public void onComplete(AsyncEvent event) {
-            stay.answered();
-        }
-
-        @Override
-        public void onTimeout(AsyncEvent event) {
-            stay.abandoned();
-        }
-
-        @Override
-        public void onError(AsyncEvent event) {
-            stay.abandoned();
-        }
-
-        @Override
-        public void onStartAsync(AsyncEvent event) {
-            event.getAsyncContext().addListener(this);
+            HintingResponse.refuse(response, trouble, hinting.stay.unanswered());
+            if (request.isAsyncStarted()) {
+                request.getAsyncContext().complete();
+            }
         }
     }
 }

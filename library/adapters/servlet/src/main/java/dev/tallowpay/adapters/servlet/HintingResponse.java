@@ -4,16 +4,22 @@ import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
+import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 
-/** Adds the time to return to every 429, 503 and 504 that the application sends itself. */
+/**
+ * Adds the time to return to every 429, 503 and 504 that the application sends without one. It decides at the last
+ * moment before the head may leave, since the application sets status and headers in any order, and may change its mind.
+ */
 final class HintingResponse extends HttpServletResponseWrapper {
     private static final String RETRY_AFTER = "Retry-After";
 
-    private final Stay.Admitted stay;
+    final Stay.Admitted stay;
+    private long writtenBytes;
 
     HintingResponse(HttpServletResponse response, Stay.Admitted stay) {
         super(response);
@@ -24,14 +30,22 @@ final class HintingResponse extends HttpServletResponseWrapper {
     static void refuse(HttpServletResponse response, Trouble trouble, Hint hint) {
         response.resetBuffer();
         response.setStatus(trouble.httpStatus());
-        response.setContentLength(0);
         write(hint, response);
+        response.setContentLength(0);
     }
 
-    @Override
-    public void setStatus(int status) {
-        hintFor(status);
-        super.setStatus(status);
+    /** The head is final, or may leave now. */
+    void seal() {
+        hintFor(getStatus());
+    }
+
+    /** Up to this many more bytes of the body are about to be written. */
+    void beforeWrite(long bytes) {
+        writtenBytes += bytes;
+        if (Trouble.ofHttpStatus(getStatus()) != null
+                && (writtenBytes >= getBufferSize() || containsHeader("Content-Length"))) {
+            seal();
+        }
     }
 
     @Override
@@ -46,13 +60,38 @@ final class HintingResponse extends HttpServletResponseWrapper {
         super.sendError(status, message);
     }
 
+    @Override
+    public void flushBuffer() throws IOException {
+        seal();
+        super.flushBuffer();
+    }
+
+    @Override
+    public ServletOutputStream getOutputStream() throws IOException {
+        return new SealingStream(super.getOutputStream(), this);
+    }
+
+    @Override
+    public PrintWriter getWriter() throws IOException {
+        return SealingWriter.around(super.getWriter(), this);
+    }
+
+    @Override
+    public void reset() {
+        String share = getHeader(Fields.RETRY_SHARE);
+        super.reset();
+        setHeader(Fields.RETRY_SHARE, share);
+    }
+
     private void hintFor(int status) {
-        if (Trouble.ofHttpStatus(status) != null) {
-            Hint hint = stay.unanswered();
-            // An application that names a time, for a quota say, knows better.
-            if (!containsHeader(RETRY_AFTER)) {
-                write(hint, this);
-            }
+        if (Trouble.ofHttpStatus(status) == null || isCommitted()) {
+            return;
+        }
+        if (containsHeader(RETRY_AFTER)) {
+            // An application that names a time, for a quota say, knows better. How fast it says no is no latency.
+            stay.leaveTheLimit();
+        } else {
+            write(stay.unanswered(), this);
         }
     }
 

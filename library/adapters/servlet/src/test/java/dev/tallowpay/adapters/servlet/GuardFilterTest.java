@@ -7,6 +7,8 @@ import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class GuardFilterTest {
@@ -91,6 +95,47 @@ class GuardFilterTest {
         assertBooked(response.join(), 429);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/quota/before", "/quota/after", "/quota/after-body"})
+    void anApplicationsOwnTimeStandsAlone(String path) {
+        HttpResponse<String> response = get(path).join();
+
+        assertThat(response.statusCode()).isEqualTo(429);
+        assertThat(response.headers().allValues("Retry-After")).containsExactly("3600");
+        assertThat(response.headers().map()).doesNotContainKeys("Retry-After-Ms", "Retry-Ticket");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/busy/error",
+                "/busy/flushed",
+                "/busy/long",
+                "/busy/sized",
+                "/busy/reset",
+                "/refused-once-suspended",
+                "/timeout"
+            })
+    void everyOtherWayToSayBusyIsBooked(String path) {
+        HttpResponse<String> response = get(path).join();
+
+        assertBooked(response, 503);
+        assertThat(response.headers().firstValue("Retry-Share")).isPresent();
+    }
+
+    @Test
+    void aStatusThatIsTakenBackLeavesNoHint() {
+        HttpResponse<String> response = get("/second-thoughts").join();
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.headers().map()).doesNotContainKeys("Retry-After", "Retry-After-Ms", "Retry-Ticket");
+    }
+
+    @Test
+    void theContainersOwnTasksAreOnTheErrand() {
+        assertThat(get("/task").join().statusCode()).isEqualTo(204);
+    }
+
     @Test
     void aBugStaysABug() {
         HttpResponse<String> response = get("/bug").join();
@@ -142,6 +187,59 @@ class GuardFilterTest {
                 case "/refused" ->
                     throw new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
                 case "/bug" -> throw new IllegalStateException("a bug, thrown on purpose");
+                case "/quota/before" -> {
+                    response.setIntHeader("Retry-After", 3600);
+                    response.sendError(429);
+                }
+                case "/quota/after" -> {
+                    response.setStatus(429);
+                    response.addHeader("Retry-After", "3600");
+                }
+                case "/quota/after-body" -> {
+                    response.setStatus(429);
+                    response.getWriter().print("over quota");
+                    response.setHeader("Retry-After", "3600");
+                }
+                case "/busy/error" -> response.sendError(503, "busy");
+                case "/busy/flushed" -> {
+                    var writer = response.getWriter();
+                    response.setStatus(503);
+                    writer.flush();
+                }
+                case "/busy/long" -> {
+                    response.setStatus(503);
+                    response.getOutputStream().write(new byte[100_000]);
+                }
+                case "/busy/sized" -> {
+                    response.setStatus(503);
+                    response.setContentLength(4);
+                    response.getOutputStream().print("busy");
+                }
+                case "/busy/reset" -> {
+                    response.setStatus(429);
+                    response.reset();
+                    response.setStatus(503);
+                }
+                case "/second-thoughts" -> {
+                    response.setStatus(503);
+                    response.setStatus(200);
+                }
+                case "/refused-once-suspended" -> {
+                    request.startAsync().setTimeout(0);
+                    throw new UnansweredException(Trouble.UNAVAILABLE, "stalled", null);
+                }
+                case "/timeout" -> {
+                    AsyncContext async = request.startAsync();
+                    async.setTimeout(1);
+                    async.addListener(new BusyOnTimeout(response));
+                }
+                case "/task" -> {
+                    AsyncContext async = request.startAsync();
+                    async.start(() -> {
+                        response.setStatus(Errand.current() == null ? 500 : 204);
+                        async.complete();
+                    });
+                }
                 case "/suspend" -> suspended.add(request.startAsync());
                 default ->
                     response.getWriter()
@@ -149,5 +247,22 @@ class GuardFilterTest {
                                     + Objects.requireNonNull(Errand.current()).retry());
             }
         }
+    }
+
+    private record BusyOnTimeout(HttpServletResponse response) implements AsyncListener {
+        @Override
+        public void onTimeout(AsyncEvent event) {
+            response.setStatus(503);
+            event.getAsyncContext().complete();
+        }
+
+        @Override
+        public void onComplete(AsyncEvent event) {}
+
+        @Override
+        public void onError(AsyncEvent event) {}
+
+        @Override
+        public void onStartAsync(AsyncEvent event) {}
     }
 }

@@ -1,0 +1,83 @@
+package dev.tallowpay.adapters.servlet;
+
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+
+/** An admitted request. If it goes asynchronous, it holds its place until it completes, not until the filter returns. */
+final class GuardedRequest extends HttpServletRequestWrapper implements AsyncListener {
+    private final HintingResponse response;
+    private volatile boolean listening;
+    private volatile boolean abandoned;
+
+    GuardedRequest(HttpServletRequest request, HintingResponse response) {
+        super(request);
+        this.response = response;
+    }
+
+    /** The first dispatch has returned or thrown. */
+    void dispatched() {
+        if (!listening && isAsyncStarted()) {
+            listen(super.getAsyncContext()); // Started on a request that was unwrapped.
+        } else if (!listening) {
+            response.stay.answered();
+        }
+    }
+
+    /** Without arguments, the container would hand out its own response, which adds no hint. */
+    @Override
+    public AsyncContext startAsync() {
+        return startAsync(this, response);
+    }
+
+    @Override
+    public AsyncContext startAsync(ServletRequest request, ServletResponse given) {
+        AsyncContext context = super.startAsync(request, given);
+        if (!listening) {
+            listen(context);
+        }
+        return new GuardedAsyncContext(context, response);
+    }
+
+    @Override
+    public AsyncContext getAsyncContext() {
+        return new GuardedAsyncContext(super.getAsyncContext(), response);
+    }
+
+    private void listen(AsyncContext context) {
+        listening = true;
+        context.addListener(this);
+    }
+
+    @Override
+    public void onStartAsync(AsyncEvent event) {
+        listen(event.getAsyncContext());
+    }
+
+    @Override
+    public void onComplete(AsyncEvent event) {
+        response.seal(); // The application's own listeners complete through the container's context.
+        if (!abandoned) {
+            response.stay.answered();
+        }
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) {
+        abandon();
+    }
+
+    @Override
+    public void onError(AsyncEvent event) {
+        abandon();
+    }
+
+    private void abandon() {
+        abandoned = true;
+        response.stay.abandoned();
+    }
+}

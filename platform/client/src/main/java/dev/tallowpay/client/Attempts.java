@@ -1,6 +1,7 @@
 package dev.tallowpay.client;
 
 import dev.tallowpay.client.Messages.Problem;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
@@ -22,15 +24,14 @@ final class Attempts<T> {
     private final Intention intention;
     private final CompletableFuture<Result<T>> result = new CompletableFuture<>();
 
-    Attempts(Gateways gateways, Request<T> request) {
+    Attempts(Gateways gateways, Request<T> request, long startedAt) {
         this.gateways = gateways;
         this.request = request;
-        long now = System.nanoTime();
         this.intention = new Intention(
                 request.key() != null,
                 gateways.size(),
-                gateways.home(now),
-                now,
+                gateways.home(startedAt),
+                startedAt,
                 gateways.settings.budget().toNanos(),
                 gateways.settings.patience().toNanos());
     }
@@ -46,12 +47,15 @@ final class Attempts<T> {
                 HttpRequest.BodyPublishers.ofString(request.body()), () -> intention.isLate(System.nanoTime() - now));
         CompletableFuture<HttpResponse<String>> sent =
                 gateways.http.sendAsync(build(departure, now), HttpResponse.BodyHandlers.ofString());
+        result.whenComplete((ended, failure) -> sent.cancel(true));
         CompletableFuture<Survey> survey = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
                 .execute(surveyIfSilent(sent, survey));
         // The timeout of HttpRequest does not cover the body, and can be reported as a failure to connect.
         sent.copy()
-                .orTimeout(intention.timeoutNanos(now), TimeUnit.NANOSECONDS)
+                .orTimeout(
+                        Math.min(intention.timeoutNanos(now), intention.patienceNanos(System.nanoTime())),
+                        TimeUnit.NANOSECONDS)
                 .whenCompleteAsync(
                         (response, failure) -> step(() -> {
                             if (failure == null) {
@@ -146,30 +150,32 @@ final class Attempts<T> {
             next(intention.connectedLate(System.nanoTime()), problem);
         } else if (failure instanceof HttpConnectTimeoutException) {
             // A survey begun only now could find a network that has just healed, and send everybody in at once.
-            early.completeOnTimeout(Survey.NONE, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS)
-                    .thenAccept(survey -> step(() -> failOver(survey, problem)));
+            early.completeOnTimeout(Survey.NONE, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
+            await(early, Survey.NONE, survey -> failOver(survey, problem));
         } else if (failure instanceof ConnectException || failure instanceof SSLHandshakeException) {
             moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
+        } else if (failure instanceof IOException && !early.isDone()) {
+            // Java 17.0.15 also ends here when a gateway says GOAWAY, which fails all calls on its connection.
+            moveOn(failed, intention.disconnected(tookNanos, System.nanoTime(), gateways.random.get()), problem);
         } else {
-            (early.isDone() ? early : gateways.surveyAround(failed))
-                    .thenAccept(survey -> step(() -> moveOn(
-                            failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem)));
+            await(
+                    early.isDone() ? early : gateways.surveyAround(failed),
+                    Survey.NONE,
+                    survey -> moveOn(
+                            failed, intention.silent(survey, System.nanoTime(), gateways.random.get()), problem));
         }
     }
 
     /** Failing over adds nothing while the gateway stays away. Once it is back, that comes on top of its callers. */
     private void failOver(Survey survey, Problem problem) {
         int failed = intention.gateway();
-        gateways.isBack(failed, survey.refuge())
-                .thenAccept(back -> step(() -> {
-                    long now = System.nanoTime();
-                    moveOn(
-                            failed,
-                            back
-                                    ? intention.connectedLate(now)
-                                    : intention.connectTimedOut(survey, now, gateways.random.get()),
-                            problem);
-                }));
+        await(gateways.isBack(failed, survey.refuge()), false, back -> {
+            long now = System.nanoTime();
+            moveOn(
+                    failed,
+                    back ? intention.connectedLate(now) : intention.connectTimedOut(survey, now, gateways.random.get()),
+                    problem);
+        });
     }
 
     private void moveOn(int failed, boolean again, Problem problem) {
@@ -178,9 +184,19 @@ final class Attempts<T> {
     }
 
     private void greet(Problem problem) {
-        gateways.askForRoom(intention.gateway())
-                .thenAccept(welcome -> step(
-                        () -> next(intention.greeted(welcome, System.nanoTime(), gateways.random.get()), problem)));
+        await(
+                gateways.askForRoom(intention.gateway()),
+                Welcome.NONE,
+                welcome -> next(intention.greeted(welcome, System.nanoTime(), gateways.random.get()), problem));
+    }
+
+    /** Goes on when a check of some gateway ends, or without its result when the caller's patience does. */
+    private <V> void await(CompletableFuture<V> check, V unfinished, Consumer<V> then) {
+        check.copy()
+                .completeOnTimeout(unfinished, intention.patienceNanos(System.nanoTime()), TimeUnit.NANOSECONDS)
+                .whenCompleteAsync(
+                        (value, failure) -> step(() -> then.accept(failure == null ? value : unfinished)),
+                        gateways.threads);
     }
 
     private void next(boolean again, Problem problem) {

@@ -18,7 +18,12 @@ public class Call<T> {
      * patience ends. Do not wrap this in retries of your own. Cancelling the future stops further attempts.
      */
     public CompletableFuture<Result<T>> sendAsync() {
-        return new Attempts<>(gateways, request).start();
+        return sendSince(System.nanoTime());
+    }
+
+    /** The patience counts from {@code startedAt}. */
+    final CompletableFuture<Result<T>> sendSince(long startedAt) {
+        return new Attempts<>(gateways, request, startedAt).start();
     }
 
     /** {@link #sendAsync}, and waits. */

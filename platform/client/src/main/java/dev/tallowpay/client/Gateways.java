@@ -90,33 +90,46 @@ final class Gateways {
         return done;
     }
 
-    /** Whether a gateway replies now, within twice the time that a well one takes. False without such a one (-1). */
+    /**
+     * Whether a gateway that could not be reached replies now. False without a well one to compare it with (-1).
+     *
+     * <p>Callers who are still waiting here when a cut heals fail over on top of the new ones, so the connection gets only
+     * twice the time of the well gateway's greeting. The kernel makes it, however busy the gateway is with its backlog.
+     * The reply then has its usual time.
+     */
     CompletableFuture<Boolean> isBack(int suspect, int well) {
         if (well < 0) {
             return CompletableFuture.completedFuture(false);
         }
         long start = System.nanoTime();
-        CompletableFuture<Boolean> back = replies(suspect).copy();
-        replies(well).thenRun(() -> back.completeOnTimeout(false, System.nanoTime() - start, TimeUnit.NANOSECONDS));
-        return back;
+        CompletableFuture<Boolean> connected = new CompletableFuture<>();
+        // Not a shared check, which may have begun before the cut healed.
+        CompletableFuture<Boolean> replied = check(suspect, () -> connected.complete(true));
+        check(well, () -> {})
+                .thenRun(() -> connected.completeOnTimeout(false, System.nanoTime() - start, TimeUnit.NANOSECONDS));
+        return connected.thenCompose(reached -> reached ? replied : connected);
     }
 
     /** Each call asks for itself, since the gateway keeps one place for each question. */
     CompletableFuture<Welcome> askForRoom(int gateway) {
         URI url = settings.gateways().get(gateway);
-        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true), threads);
+        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true, () -> {}), threads);
     }
 
     /** Calls that fall silent together share one check of each gateway. */
     synchronized CompletableFuture<Boolean> replies(int gateway) {
         CompletableFuture<Boolean> check = checks.get(gateway);
         if (check == null || check.isDone()) {
-            URI url = settings.gateways().get(gateway);
-            check = CompletableFuture.supplyAsync(
-                            () -> Greeting.send(url, http.sslContext(), false) != Welcome.NONE, threads)
-                    .completeOnTimeout(false, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
+            check = check(gateway, () -> {});
             checks.put(gateway, check);
         }
         return check;
+    }
+
+    private CompletableFuture<Boolean> check(int gateway, Runnable onConnected) {
+        URI url = settings.gateways().get(gateway);
+        return CompletableFuture.supplyAsync(
+                        () -> Greeting.send(url, http.sslContext(), false, onConnected) != Welcome.NONE, threads)
+                .completeOnTimeout(false, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
     }
 }

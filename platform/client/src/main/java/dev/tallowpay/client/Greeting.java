@@ -36,12 +36,13 @@ final class Greeting {
     private Greeting() {}
 
     /** Blocks. Unless it asks for room, any reply is {@link Welcome#UNSAID}. */
-    static Welcome send(URI gateway, SSLContext tls, boolean askForRoom) {
+    static Welcome send(URI gateway, SSLContext tls, boolean askForRoom, Runnable onConnected) {
         boolean secure = gateway.getScheme().equals("https");
         int defaultPort = secure ? 443 : 80;
         int port = gateway.getPort() >= 0 ? gateway.getPort() : defaultPort;
         try (Socket socket = secure ? tls.getSocketFactory().createSocket() : new Socket()) {
             socket.connect(new InetSocketAddress(gateway.getHost(), port), TIMEOUT_MILLIS);
+            onConnected.run();
             socket.setSoTimeout(TIMEOUT_MILLIS);
             if (socket instanceof SSLSocket handshaking) {
                 SSLParameters parameters = handshaking.getSSLParameters();

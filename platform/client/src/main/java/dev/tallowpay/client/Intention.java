@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * headers and when, and what all the attempts amount to. It does no I/O and keeps no clock.
  *
  * <p>A transport sends an attempt to {@link #gateway} at {@link #dueAt}, and reports its end with {@link
- * #answered}, {@link #silent} or {@link #unreachable}. Each of them says whether another attempt is due;
+ * #answered}, {@link #silent}, {@link #disconnected} or {@link #unreachable}. Each of them says whether another attempt is due;
  * if not, {@link #outcome} is the result. While {@link #greetsFirst} says so, what is due is a greeting, whose end it
  * reports with {@link #greeted}. Not thread-safe.
  */
@@ -24,6 +24,9 @@ public final class Intention {
 
     private static final int MAX_CONNECT_TRIES = 8;
 
+    /** The silence whose callers {@link RetryPlan#SILENCE_SPAN} is long enough to spread. */
+    private static final double SPANNED_SILENCE_NANOS = 10e9;
+
     private final boolean write;
     private final int gateways;
     private final long budgetNanos;
@@ -35,6 +38,7 @@ public final class Intention {
     private long dueAt;
     private @Nullable String ticket;
     private boolean greetsFirst;
+    private boolean wasDisconnected;
     private double lastSpanShare = 1;
 
     /** Whether a greeting has paced the next attempt, however slow its connection then is. */
@@ -88,6 +92,11 @@ public final class Intention {
         return Math.max(1, TimeUnit.NANOSECONDS.toMillis(giveUpAt - now));
     }
 
+    /** How much longer the caller will wait. No step of the transport may take longer. */
+    public long patienceNanos(long now) {
+        return Math.max(0, giveUpAt - now);
+    }
+
     /** The {@code Retry-Ticket} header, if this attempt is booked. */
     public @Nullable String ticket() {
         return ticket;
@@ -117,7 +126,7 @@ public final class Intention {
     }
 
     /**
-     * The attempt was sent, at least in part, and then timed out or lost its connection.
+     * The attempt was sent, at least in part, and then timed out.
      *
      * @param survey what the device has learned of other gateways; {@link Survey#NONE} if it did not look
      * @return whether another attempt is due
@@ -125,6 +134,34 @@ public final class Intention {
     public boolean silent(Survey survey, long now, RandomGenerator random) {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
         return comeBackUnbooked(survey, 0, now, random);
+    }
+
+    /**
+     * The attempt was sent, at least in part, and then its connection closed. That catches only the calls of that moment,
+     * so the device asks another gateway for room at once. If it happens again, it counts as silence.
+     *
+     * @param ageNanos how long the attempt had been under way, which tells how many others were caught with it
+     * @return whether a greeting is due
+     */
+    public boolean disconnected(long ageNanos, long now, RandomGenerator random) {
+        if (wasDisconnected) {
+            return silent(Survey.NONE, now, random);
+        }
+        wasDisconnected = true;
+        fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
+        gateway = anotherGateway(random);
+        number++;
+        greetsFirst = true;
+        reached = false;
+        ticket = null;
+        failedConnects = 0;
+        lastSpanShare = Survey.leastSpanShare(gateways) / 2;
+        dueAt = now;
+        long patience = patienceNanos(now);
+        unaskedAt = now
+                + RetryPlan.afterSilence(Math.max(1, ageNanos) / SPANNED_SILENCE_NANOS, patience, random)
+                        .orElse(patience);
+        return patience > 0;
     }
 
     /**

@@ -62,6 +62,11 @@ public final class Survey {
         return (1.0 + witnesses.length - replies) / (1 + witnesses.length);
     }
 
+    /** The {@link #spanShare} if only the device's own gateway is silent. */
+    static double leastSpanShare(int gateways) {
+        return 1.0 / Math.min(1 + MAX_WITNESSES, gateways);
+    }
+
     /** A gateway that replied, or -1. */
     int refuge() {
         return refuge < 0 ? -1 : witnesses[refuge];

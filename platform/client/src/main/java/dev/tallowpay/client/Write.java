@@ -59,7 +59,10 @@ public final class Write<T> extends Call<T> {
      * request.
      */
     public CompletableFuture<Result<T>> closeAsync() {
-        return TallowpayClient.closeKey(gateways, key()).sendAsync().thenCompose(this::afterClose);
+        long startedAt = System.nanoTime();
+        return TallowpayClient.closeKey(gateways, key())
+                .sendSince(startedAt)
+                .thenCompose(closed -> afterClose(closed, startedAt));
     }
 
     /** {@link #closeAsync}, and waits. */
@@ -67,7 +70,7 @@ public final class Write<T> extends Call<T> {
         return await(closeAsync());
     }
 
-    private CompletableFuture<Result<T>> afterClose(Result<KeyState> closed) {
+    private CompletableFuture<Result<T>> afterClose(Result<KeyState> closed, long startedAt) {
         if (closed.value().isEmpty()) {
             return CompletableFuture.completedFuture(
                     Result.failed(Outcome.UNKNOWN, closed.problem().orElseThrow()));
@@ -77,7 +80,7 @@ public final class Write<T> extends Call<T> {
                     Outcome.NOT_APPLIED, new Problem(410, "key_closed", "the key is settled without effect", null)));
         }
         // The key is settled, so this can only be a replay.
-        return super.sendAsync()
+        return sendSince(startedAt)
                 .thenApply(replay -> replay.problem()
                         .filter(problem -> problem.status() != KEY_REUSED)
                         .map(problem -> Result.<T>failed(Outcome.UNKNOWN, problem))

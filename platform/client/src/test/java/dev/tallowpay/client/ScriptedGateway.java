@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** An HTTP/1.1 server that gives the answers it is told to, in order, and records what it was asked. */
 final class ScriptedGateway implements AutoCloseable {
@@ -29,6 +30,9 @@ final class ScriptedGateway implements AutoCloseable {
 
     final List<Seen> requests = new CopyOnWriteArrayList<>();
     final List<Long> greetings = new CopyOnWriteArrayList<>();
+
+    /** How long it takes to return a greeting. */
+    volatile Duration busyFor = Duration.ZERO;
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Queue<String> script;
@@ -82,6 +86,7 @@ final class ScriptedGateway implements AutoCloseable {
         }
         if (line.startsWith("PRI ")) {
             greetings.add(System.nanoTime());
+            LockSupport.parkNanos(busyFor.toNanos());
             socket.getOutputStream().write(0);
             return;
         }

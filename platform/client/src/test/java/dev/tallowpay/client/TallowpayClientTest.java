@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class TallowpayClientTest {
@@ -27,7 +28,12 @@ class TallowpayClientTest {
 
     /** Starts at the first gateway, and after silence waits for the given time. */
     private static TallowpayClient client(Duration afterSilence, URI... gateways) {
-        Random rigged = new Random(1) {
+        Random rigged = rigged(afterSilence);
+        return new TallowpayClient(new Gateways(ClientSettings.of(List.of(gateways), () -> "token"), () -> rigged));
+    }
+
+    private static Random rigged(Duration afterSilence) {
+        return new Random(1) {
             private boolean homeChosen;
 
             @Override
@@ -42,7 +48,6 @@ class TallowpayClientTest {
                 return afterSilence.toNanos();
             }
         };
-        return new TallowpayClient(new Gateways(ClientSettings.of(List.of(gateways), () -> "token"), () -> rigged));
     }
 
     private static TallowpayClient impatient(ScriptedGateway gateway) {
@@ -153,6 +158,54 @@ class TallowpayClientTest {
             // Once for the survey, and once to ask for room.
             assertThat(other.greetings).hasSize(2);
             assertThat(silent.requests).hasSize(1);
+        }
+    }
+
+    @Test
+    void aClosedConnectionSendsTheCallToAnotherGatewayWithoutASurvey() throws Exception {
+        try (ScriptedGateway stopping = new ScriptedGateway(HANG_UP);
+                ScriptedGateway other = new ScriptedGateway(PAID)) {
+            Result<Receipt> result = client(Duration.ZERO, stopping.url(), other.url())
+                    .checkout(BASKET, 2598)
+                    .send();
+
+            assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(other.greetings).hasSize(1);
+            assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
+        }
+    }
+
+    @Test
+    void aCallEndsWithItsPatience() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                ScriptedGateway witness = new ScriptedGateway()) {
+            witness.busyFor = Duration.ofMinutes(1);
+            var settings = ClientSettings.of(
+                    List.of(URI.create("http://127.0.0.1:" + silent.getLocalPort()), witness.url()), () -> "token");
+            var payment = new TallowpayClient(
+                            new Gateways(settings.withPatience(Duration.ofMillis(200)), () -> rigged(Duration.ZERO)))
+                    .checkout(BASKET, 2598)
+                    .sendAsync();
+            // Waiting for a survey of the silent witness would outlast this.
+            assertThat(payment.orTimeout(Survey.REPLY_WITHIN_NANOS + 190_000_000, TimeUnit.NANOSECONDS)
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.UNKNOWN);
+        }
+    }
+
+    @Test
+    void aGatewayThatCanBeReachedAgainIsBackThoughItIsFarSlowerThanItsNeighbour() throws Exception {
+        try (ScriptedGateway healed = new ScriptedGateway();
+                ScriptedGateway cutOff = new ScriptedGateway(Duration.ofMinutes(1));
+                ScriptedGateway well = new ScriptedGateway()) {
+            healed.busyFor = Duration.ofMillis(250);
+            well.busyFor = Duration.ofMillis(50);
+            var gateways =
+                    new Gateways(ClientSettings.of(List.of(healed.url(), cutOff.url(), well.url()), () -> "token"));
+
+            assertThat(gateways.isBack(1, 2).join()).isFalse();
+            assertThat(gateways.isBack(0, 2).join()).isTrue();
         }
     }
 

@@ -33,12 +33,14 @@ unanswered keys miss the processor's caches, and the nodes' flags against deopti
 ## What it costs, and how it is checked
 
 This is the one place where we wrote plumbing that a library offers, on the public port: about 1,400 lines. Netty still supplies sockets, TLS, HTTP/1.1 and the constants. We leave out push,
-priorities and compression of answers. Every fault in a frame ends the connection, though the RFC would let some end only a stream, and upper-case header names are accepted.
+priorities and compression of answers. Most faults in a frame end the connection, though the RFC would let some end only a stream.
 
 - `HeaderCodecTest` holds HPACK against Netty's in both directions, on 40,000 random blocks and 50,000 damaged ones.
 - `Http2RulesTest` covers padding, continuations a byte at a time, both windows, 16 kinds of broken frame, and floods of PINGs, continuations and held-back answers.
 - The JDK's client runs against it in the tests, and curl and python-h2 in the audit.
 - Once, by hand: `nghttp` with windows from 15 bytes, header tables of 0 to 8,192 bytes, padding, continuations, trailers, `Expect` and upgrade; and 8,000 requests of `h2load`. All were answered rightly.
-  h2spec was not run.
+- h2spec (commit af83a65, `--strict`) passed 120 of 147 on 0.3.0, and now passes all, in clear text and with TLS. Going back to Netty's codec would have doubled the cost of a refusal, as above, and the fixes
+  were small: a malformed request gets its problem document and then a reset, frames on closed streams are errors unless they may have crossed a reset of ours, and a first line
+  that names no HTTP version is hung up on.
 
 The generator uses the same frame reader, so a drill alone would not show a mistake that both ends share.

@@ -129,12 +129,17 @@ final class Http2Output {
 
     void widenConnection(int bytes) throws Http2Exception {
         connectionWindow += bytes;
-        noteWidened(connectionWindow);
+        widened = true;
+        if (connectionWindow > MAX_INITIAL_WINDOW_SIZE) {
+            throw connectionError(Http2Error.FLOW_CONTROL_ERROR, "the window has grown too large");
+        }
     }
 
-    void widen(Http2Stream stream, int bytes) throws Http2Exception {
+    /** Returns whether the window is still within its limit. */
+    boolean widen(Http2Stream stream, int bytes) {
         stream.grantedBytes += bytes;
-        noteWidened(windowOf(stream));
+        widened = true;
+        return windowOf(stream) <= MAX_INITIAL_WINDOW_SIZE;
     }
 
     /** Call after each read, and not for each frame, which would let a few bytes cost a walk over all the streams. */
@@ -147,13 +152,6 @@ final class Http2Output {
             }
         }
         widened = false;
-    }
-
-    private void noteWidened(long window) throws Http2Exception {
-        if (window > MAX_INITIAL_WINDOW_SIZE) {
-            throw connectionError(Http2Error.FLOW_CONTROL_ERROR, "a window has grown too large");
-        }
-        widened = true;
     }
 
     private HeaderEncoder fields(Outbound answer) {

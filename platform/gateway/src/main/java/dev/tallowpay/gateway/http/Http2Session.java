@@ -339,8 +339,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         Http2Stream stream = id == 0 ? null : find(id);
         if (id == 0) {
             output().widenConnection(bytes);
-        } else if (stream != null) {
-            output().widen(stream, bytes);
+        } else if (stream != null && !output().widen(stream, bytes)) {
+            reset(stream, Http2Error.FLOW_CONTROL_ERROR);
         }
     }
 

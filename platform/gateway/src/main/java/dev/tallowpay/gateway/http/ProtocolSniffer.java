@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +23,12 @@ final class ProtocolSniffer extends ByteToMessageDecoder {
         int known = Math.min(input.readableBytes(), preface.readableBytes());
         Session session;
         if (!ByteBufUtil.equals(preface, preface.readerIndex(), input, input.readerIndex(), known)) {
+            if (namesNoVersion(input)) {
+                // A garbled preface (RFC 9113, 3.4), or another protocol: nobody there would understand an answer.
+                input.skipBytes(input.readableBytes());
+                connection.abort();
+                return;
+            }
             Http1Session http1 = new Http1Session(connection);
             context.pipeline().addAfter(context.name(), null, http1).addAfter(context.name(), null, http1.codec());
             session = http1;
@@ -37,5 +45,12 @@ final class ProtocolSniffer extends ByteToMessageDecoder {
             session.announceClose();
         }
         context.pipeline().remove(this);
+    }
+
+    /** Whether the first line is all here, and is no request line of any HTTP. */
+    private static boolean namesNoVersion(ByteBuf input) {
+        int length = input.bytesBefore((byte) '\n');
+        return length > 1
+                && !input.toString(input.readerIndex(), length, ISO_8859_1).contains("HTTP/");
     }
 }

@@ -52,7 +52,6 @@ class Http1RulesTest {
                 HOSTED + "Transfer-Encoding: chunked||1|xy|0||",
                 "GET /openapi.json HTTP/1.0|Connection: keep-alive|Transfer-Encoding: chunked||0||",
                 "GET /openapi.json HTTP/3.0|Host: a||",
-                "GET /openapi.json RTSP/1.0|Host: a||",
                 "GET /open api.json HTTP/1.1|Host: a||"
             })
     void refusesAndCloses(String request) throws IOException {
@@ -83,6 +82,13 @@ class Http1RulesTest {
 
         assertThat(answer.status()).isEqualTo(200);
         assertThat(answer.headers()).containsKey("date");
+    }
+
+    @Test
+    void hangsUpOnAnotherProtocol() throws IOException {
+        wire.write("GET /openapi.json RTSP/1.0\r\nHost: a\r\n\r\n");
+
+        assertThat(wire.readUnlessAbandoned()).isEmpty();
     }
 
     @Test

@@ -151,6 +151,15 @@ class Http2RulesTest {
     }
 
     @Test
+    void aStreamsWindowThatOverflowsCostsOnlyThatStream() throws Exception {
+        wire.write(wire.encodeHeaders(Call.checkout("k")));
+        wire.write(frame(WINDOW_UPDATE, 0, 1, int32(Integer.MAX_VALUE)));
+
+        assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);
+        assertThat(wire.resets).containsExactly((int) Http2Error.FLOW_CONTROL_ERROR.code());
+    }
+
+    @Test
     void framesOnAFinishedStreamAreAnError() throws Exception {
         wire.call(DOCUMENT);
         wire.write(frame(HEADERS, END_HEADERS, 1, hex("82")));

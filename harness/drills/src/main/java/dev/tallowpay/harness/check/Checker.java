@@ -39,7 +39,7 @@ public final class Checker {
         warmCheckouts = Choice.of(0, run.warmUntilUs(), Kind.CHECKOUT);
         all = Choice.of(0, Faults.FOREVER);
         List<Choice> choices = new ArrayList<>(List.of(warm, warmCheckouts, all));
-        Recovery.choices(run).forEach(choices::add);
+        FaultCosts.choices(run).forEach(choices::add);
         run.drill().thresholds().forEach(threshold -> choices.add(Thresholds.choice(threshold, run)));
 
         NodeRecords records = new NodeRecords(run);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -94,20 +93,11 @@ record Faults(List<Spell> spells) {
 
     /** How long a stretch of time is, less the time in which a gateway was frozen, dead or cut off. */
     long reachableUs(int gateway, long fromUs, long toUs) {
-        return without(spell -> spell.gateways().contains(gateway) ? spell.silentShare() : 0, fromUs, toUs);
-    }
-
-    /** How long a stretch of time is, less the time in which any fault that has an end was in force. */
-    long calmUs(long fromUs, long toUs) {
-        return without(spell -> spell.endUs() == FOREVER ? 0 : 1, fromUs, toUs);
-    }
-
-    private long without(ToDoubleFunction<Spell> shareLeftOut, long fromUs, long toUs) {
         long left = toUs - fromUs;
         long countedTo = fromUs;
         for (Spell spell : spells) {
             long overlapUs = Math.min(toUs, spell.endUs()) - Math.max(countedTo, spell.startUs());
-            double share = overlapUs > 0 ? shareLeftOut.applyAsDouble(spell) : 0;
+            double share = overlapUs > 0 && spell.gateways().contains(gateway) ? spell.silentShare() : 0;
             if (share > 0) {
                 left -= Math.round(share * overlapUs);
                 countedTo = Math.min(toUs, spell.endUs());

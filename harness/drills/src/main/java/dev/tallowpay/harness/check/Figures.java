@@ -36,7 +36,9 @@ record Figures(RunRecord run, Timeline timeline, WorkLog work) {
                         ratios.windows.stream().mapToInt(Ratios.Window::to).toArray()),
                 byTier(this::limits),
                 latencies(50),
-                latencies(99));
+                latencies(99),
+                waits(50),
+                waits(99));
     }
 
     Map<String, Long> backgroundCalls() {
@@ -87,6 +89,12 @@ record Figures(RunRecord run, Timeline timeline, WorkLog work) {
     private double[] latencies(double percent) {
         return IntStream.range(0, timeline.steps)
                 .mapToDouble(step -> timeline.goodLatencies(step, step + 1).percentileMs(percent))
+                .toArray();
+    }
+
+    private double[] waits(double percent) {
+        return IntStream.range(0, timeline.steps)
+                .mapToDouble(step -> timeline.waits(step).percentileMs(percent) / 1e3)
                 .toArray();
     }
 

@@ -1,9 +1,14 @@
 package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.check.Faults.Spell;
+import dev.tallowpay.harness.check.Timeline.Count;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Good answers over organic arrivals in every 1 s window, held against their level before the first fault. */
+/** Good answers over organic arrivals in every 1 s window, held against a level. */
 final class Goodput {
     static final long LIMIT_US = 15_000_000;
 
@@ -15,23 +20,34 @@ final class Goodput {
      * How a recovery went.
      *
      * @param atUs the start of the windows that held; if not {@code seen}, the earliest that it could still be
-     * @param tookUs from the fault's end until then, less any time in which another fault was in force
+     * @param tookUs from the fault's end until then
      * @param seen whether they were seen to hold for the whole 10 s
      */
-    record Return(long atUs, long tookUs, boolean seen) {}
+    record Return(long atUs, long tookUs, boolean seen) {
+        /** Null if it never came. */
+        @Nullable
+        Double seconds() {
+            return seen ? tookUs / 1e6 : null;
+        }
+    }
 
     private final Faults faults;
-    private final boolean hasLevel;
 
     /** For each step, how many windows in a row are up to the level, starting with its own. */
     private final int[] streak;
 
-    Goodput(Steps good, Steps organic, int warmSteps, Faults faults) {
-        this.faults = faults;
-        hasLevel = good.sum(0, warmSteps) > 0;
+    /** Empty without good answers before the first fault: then there is no level to return to. */
+    private static Optional<Goodput> againstWarmLevel(Steps good, Steps organic, int warmSteps, Faults faults) {
         // Retries left from the warm-up can put good answers above arrivals for a while. That is no level to keep.
         double level = Math.min(1, (double) good.sum(0, warmSteps) / Math.max(1, organic.sum(0, warmSteps)));
-        double needed = SHARE_OF_PRE_FAULT * level;
+        return level == 0
+                ? Optional.empty()
+                : Optional.of(new Goodput(good, organic, SHARE_OF_PRE_FAULT * level, faults));
+    }
+
+    /** @param needed the least that good answers over arrivals may be in a window */
+    Goodput(Steps good, Steps organic, double needed, Faults faults) {
+        this.faults = faults;
         int windows = Math.max(0, good.size() - WINDOW + 1);
         streak = new int[windows + 1];
         for (int step = windows - 1; step >= 0; step--) {
@@ -40,12 +56,7 @@ final class Goodput {
         }
     }
 
-    /** Without good answers before the first fault there is no level to return to. */
-    boolean hasLevel() {
-        return hasLevel;
-    }
-
-    /** Each fault is timed from its own end. A later one stops the clock while it is in force, and never resets it. */
+    /** Each fault is timed from its own end, whatever other faults are in force meanwhile. */
     Return after(Spell fault) {
         int windows = streak.length - 1;
         for (int step = (int) Math.min(Math.ceilDiv(Math.max(0, fault.overUs()), Timeline.STEP_US), windows);
@@ -77,8 +88,29 @@ final class Goodput {
                 .findFirst();
     }
 
-    private Return at(int step, Spell fault, boolean seen) {
+    private static Return at(int step, Spell fault, boolean seen) {
         long atUs = Math.max(fault.overUs(), step * Timeline.STEP_US);
-        return new Return(atUs, faults.calmUs(fault.overUs(), atUs), seen);
+        return new Return(atUs, atUs - fault.overUs(), seen);
+    }
+
+    /** The return of the slowest of several measures. */
+    static Return latest(List<Goodput> goodputs, Spell fault) {
+        return goodputs.stream()
+                .map(goodput -> goodput.after(fault))
+                .reduce((a, b) -> new Return(
+                        Math.max(a.atUs(), b.atUs()), Math.max(a.tookUs(), b.tookUs()), a.seen() && b.seen()))
+                .orElse(new Return(fault.overUs(), 0, false));
+    }
+
+    /** Of all traffic, and of checkouts alone, as far as each has a level to return to. */
+    static List<Goodput> of(RunRecord run, Function<Count, Steps> counts, Count good, Count goodCheckouts) {
+        Steps organic = counts.apply(Count.ORGANIC);
+        int warm = Math.clamp(run.warmUntilUs() / Timeline.STEP_US, 0, organic.size());
+        return Stream.of(
+                        againstWarmLevel(counts.apply(good), organic, warm, run.faults()),
+                        againstWarmLevel(
+                                counts.apply(goodCheckouts), counts.apply(Count.ORGANIC_CHECKOUTS), warm, run.faults()))
+                .flatMap(Optional::stream)
+                .toList();
     }
 }

@@ -7,13 +7,17 @@ final class Latencies {
     private static final long UNIT_US = 10;
 
     private final Histogram units = new Histogram(2);
+    private long most;
 
     void add(long micros) {
-        units.recordValue(Math.ceilDiv(Math.max(0, micros), UNIT_US));
+        long value = Math.ceilDiv(Math.max(0, micros), UNIT_US);
+        units.recordValue(value);
+        most = Math.max(most, value);
     }
 
     void add(Latencies more) {
         units.add(more.units);
+        most = Math.max(most, more.most);
     }
 
     long count() {
@@ -22,6 +26,6 @@ final class Latencies {
 
     /** 0 if there are none. */
     double percentileMs(double percent) {
-        return units.getValueAtPercentile(percent) * UNIT_US / 1e3;
+        return Math.min(most, units.getValueAtPercentile(percent)) * UNIT_US / 1e3;
     }
 }

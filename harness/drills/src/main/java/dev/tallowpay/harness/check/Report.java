@@ -80,8 +80,13 @@ public record Report(
      *
      * @param endS null if the fault is permanent
      * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
+     * @param firstAttemptRecoveryS the same, without answers to retries
+     * @param latencyRecoveryS until 95% of new checkouts stay under 250 ms
      * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
      * @param checkoutsFinishedP50S how long those of them took that got an answer, retries included
+     * @param checkoutsLost of the affected checkouts, which began from the fault's start until 30 s after its end
+     * @param waitP50S of the affected checkouts; an unfinished one counts as its whole patience; null if there were none
+     * @param populations the affected checkouts, by population
      * @param refusalP99Ms from the fault's start until recovery
      * @param timeoutShare the share that timed out, of the attempts of requests that began during the fault
      */
@@ -92,11 +97,24 @@ public record Report(
             double startS,
             @Nullable Double endS,
             @Nullable Double recoveryS,
+            @Nullable Double firstAttemptRecoveryS,
+            @Nullable Double latencyRecoveryS,
             @Nullable Double checkoutsFinishedShare,
             @JsonProperty("checkouts_finished_p50_s") double checkoutsFinishedP50S,
             long checkouts,
+            long checkoutsLost,
+            @JsonProperty("wait_p50_s") @Nullable Double waitP50S,
+            @JsonProperty("wait_p99_s") @Nullable Double waitP99S,
+            Map<String, Shoppers> populations,
             @JsonProperty("refusal_p99_ms") double refusalP99Ms,
             double timeoutShare,
             @JsonProperty("p99_ms") double p99Ms,
             @JsonProperty("p999_ms") double p999Ms) {}
+
+    /** One population's share of the checkouts that a fault affected. */
+    public record Shoppers(
+            long checkouts,
+            long checkoutsLost,
+            @JsonProperty("wait_p50_s") @Nullable Double waitP50S,
+            @JsonProperty("wait_p99_s") @Nullable Double waitP99S) {}
 }

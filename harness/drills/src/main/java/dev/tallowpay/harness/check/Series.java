@@ -13,6 +13,7 @@ import java.util.Map;
  * @param concurrencyLimit the sum of the limits that each tier's nodes keep
  * @param timeoutsPerS attempts that ended {@code unknown} or without an answer
  * @param p50Ms of good answers; 0 for a step without any
+ * @param waitP50S of the checkouts that began in each step, until they were finished or given up
  */
 public record Series(
         double stepS,
@@ -27,4 +28,6 @@ public record Series(
         Map<String, int[]> windowEnds,
         Map<String, double[]> concurrencyLimit,
         @JsonProperty("p50_ms") double[] p50Ms,
-        @JsonProperty("p99_ms") double[] p99Ms) {}
+        @JsonProperty("p99_ms") double[] p99Ms,
+        @JsonProperty("wait_p50_s") double[] waitP50S,
+        @JsonProperty("wait_p99_s") double[] waitP99S) {}

@@ -21,6 +21,10 @@ final class Slice {
             return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null);
         }
 
+        Choice from(String onlyPopulation) {
+            return new Choice(windows, kinds, stream, onlyPopulation);
+        }
+
         double seconds() {
             return windows.stream()
                             .mapToLong(window -> Math.max(0, window.toUs() - window.fromUs()))
@@ -44,8 +48,10 @@ final class Slice {
     final Latencies good = new Latencies();
     final Latencies refusals = new Latencies();
     final Latencies finishing = new Latencies();
+    final Latencies waits = new Latencies();
     long requests;
     long goodAtOnce;
+    long goodInPatience;
     long finished;
     long writes;
     long applied;
@@ -58,7 +64,7 @@ final class Slice {
         this.choice = choice;
     }
 
-    void add(Story story, @Nullable Attempt goodAnswer, Delays delays) {
+    void add(Story story, Result result, Delays delays) {
         if (!choice.takes(story)) {
             return;
         }
@@ -76,12 +82,15 @@ final class Slice {
                 refusals.add(delays.refusalLatencyUs(story, attempt));
             }
         }
+        waits.add(result.waitUs());
+        finished += result.finished() ? 1 : 0;
+        Attempt goodAnswer = result.good();
         if (goodAnswer != null) {
-            long tookUs = story.endedUs(goodAnswer) - story.plannedUs;
+            long tookUs = story.tookUs(goodAnswer);
             good.add(Story.latencyUs(goodAnswer));
             finishing.add(tookUs);
             goodAtOnce += story.isFirstTry(goodAnswer) ? 1 : 0;
-            finished += tookUs <= RunRecord.micros(story.stream.patienceS()) ? 1 : 0;
+            goodInPatience += tookUs <= story.patienceUs() ? 1 : 0;
         }
     }
 
@@ -89,8 +98,10 @@ final class Slice {
         good.add(other.good);
         refusals.add(other.refusals);
         finishing.add(other.finishing);
+        waits.add(other.waits);
         requests += other.requests;
         goodAtOnce += other.goodAtOnce;
+        goodInPatience += other.goodInPatience;
         finished += other.finished;
         writes += other.writes;
         applied += other.applied;
@@ -98,6 +109,12 @@ final class Slice {
         writeAttempts += other.writeAttempts;
         writeAttemptsInDoubt += other.writeAttemptsInDoubt;
         timeouts += other.timeouts;
+    }
+
+    /** Null without requests. */
+    @Nullable
+    Double waitS(double percent) {
+        return requests == 0 ? null : waits.percentileMs(percent) / 1e3;
     }
 
     /** Null if there is nothing to take a share of. */

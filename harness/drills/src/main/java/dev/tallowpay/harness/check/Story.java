@@ -76,6 +76,15 @@ final class Story {
         return null;
     }
 
+    long patienceUs() {
+        return request.getPatienceMs() * 1_000L;
+    }
+
+    /** From the first attempt's planned start until the caller had an answer. */
+    long tookUs(Attempt attempt) {
+        return endedUs(attempt) - plannedUs;
+    }
+
     /** The first attempt, or a duplicate that set out with it. */
     boolean isFirstTry(Attempt attempt) {
         return attempt.getNumber() == 1 || attempt.getPlannedUs() == 0;

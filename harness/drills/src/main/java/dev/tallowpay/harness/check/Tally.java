@@ -1,7 +1,6 @@
 package dev.tallowpay.harness.check;
 
 import dev.tallowpay.harness.check.Slice.Choice;
-import dev.tallowpay.harness.history.Attempt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +31,10 @@ final class Tally {
     }
 
     void count(Story story, boolean correct) {
-        Attempt goodAnswer = correct ? story.firstInTime() : null;
-        timeline.add(story, goodAnswer);
+        Result result = Result.of(story, correct);
+        timeline.add(story, result);
         for (Slice slice : slices) {
-            slice.add(story, goodAnswer, delays);
+            slice.add(story, result, delays);
         }
     }
 

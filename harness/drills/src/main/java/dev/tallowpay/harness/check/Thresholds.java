@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ final class Thresholds {
         Slice slice = tally.slice(choice(threshold, run));
         return switch (threshold.metric()) {
             case GOOD_SHARE -> Slice.share(slice.goodAtOnce, slice.requests);
-            case FINISHED_SHARE -> Slice.share(slice.finished, slice.requests);
+            case FINISHED_SHARE -> Slice.share(slice.goodInPatience, slice.requests);
             case APPLIED_SHARE -> Slice.share(slice.applied, slice.writes);
             case REFUSED_SHARE -> Slice.share(slice.refusals.count(), slice.attempts);
             case UNKNOWN_SHARE -> Slice.share(slice.timeouts, slice.attempts);
@@ -69,15 +70,21 @@ final class Thresholds {
             case P999_MS -> percentile(slice.good, 99.9);
             case REFUSAL_P99_MS -> slice.requests == 0 ? null : slice.refusals.percentileMs(99);
             case FINISH_P99_S -> slice.finishing.count() == 0 ? null : slice.finishing.percentileMs(99) / 1e3;
-            case RECOVERY_S ->
-                most(faults.stream()
-                        .filter(fault ->
-                                threshold.during() == null || fault.id().equals(threshold.during()))
-                        .mapToDouble(fault -> Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY)));
+            case WAIT_P50_S -> slice.waitS(50);
+            case WAIT_P99_S -> slice.waitS(99);
+            case RECOVERY_S -> slowest(threshold, FaultResult::recoveryS);
+            case FIRST_ATTEMPT_RECOVERY_S -> slowest(threshold, FaultResult::firstAttemptRecoveryS);
+            case LATENCY_RECOVERY_S -> slowest(threshold, FaultResult::latencyRecoveryS);
             case RESTARTS, SCALING_MOVES ->
                 observed(threshold).boxed().reduce(Double::sum).orElse(null);
             case MEMORY_GROWTH, SETTLEMENT_LAG_S -> most(observed(threshold));
         };
+    }
+
+    private @Nullable Double slowest(Threshold threshold, Function<FaultResult, @Nullable Double> recoveryS) {
+        return most(faults.stream()
+                .filter(fault -> threshold.during() == null || fault.id().equals(threshold.during()))
+                .mapToDouble(fault -> Objects.requireNonNullElse(recoveryS.apply(fault), Double.POSITIVE_INFINITY)));
     }
 
     private DoubleStream observed(Threshold threshold) {

@@ -4,13 +4,13 @@ import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.rpc.Tier;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The counted traffic in steps of 100 ms, from the start until the organic load stopped. */
 final class Timeline {
     static final long STEP_US = 100_000;
     static final int STEPS_PER_S = 10;
 
+    private static final long QUICK_US = 250_000;
     private static final int STEPS_PER_HISTOGRAM = 5;
     private static final Tier[] TIERS = Tier.values();
 
@@ -21,6 +21,10 @@ final class Timeline {
         OUR_ORGANIC,
         GOOD,
         GOOD_CHECKOUTS,
+        GOOD_AT_ONCE,
+        GOOD_CHECKOUTS_AT_ONCE,
+        /** Checkouts that were finished in under 250 ms. They count when they are issued. */
+        QUICK_CHECKOUTS,
         ATTEMPTS,
         OUR_ATTEMPTS,
         OUR_FIRST_ATTEMPTS,
@@ -36,11 +40,13 @@ final class Timeline {
 
     final int steps;
 
+    private final long durationUs;
     private final Delays delays;
     private final long[][] counts;
     private final long[][] countsAsPlanned;
     private final long[][] organicCalls;
     private final Latencies[] good;
+    private final Latencies[] waits;
 
     Timeline(RunRecord run, Delays delays) {
         steps = steps(run);
@@ -51,19 +57,27 @@ final class Timeline {
         good = new Latencies[Math.ceilDiv(steps, STEPS_PER_HISTOGRAM)];
 
         Arrays.setAll(good, _ -> new Latencies());
+        waits = new Latencies[good.length];
+        Arrays.setAll(waits, _ -> new Latencies());
+        durationUs = run.durationUs();
     }
 
     static int steps(RunRecord run) {
         return (int) (run.stoppedUs() / STEP_US);
     }
 
-    void add(Story story, @Nullable Attempt goodAnswer) {
+    void add(Story story, Result result) {
+        Attempt goodAnswer = result.good();
         boolean ours = story.stream.ours();
         boolean checkout = story.kind == Kind.CHECKOUT;
         Moment issued = moment(story.issuedUs(), delays.owedUs(story, story.plannedUs));
         count(Count.ORGANIC, issued, true);
         count(Count.ORGANIC_CHECKOUTS, issued, checkout);
+        count(Count.QUICK_CHECKOUTS, issued, checkout && result.finished() && result.waitUs() < QUICK_US);
         count(Count.OUR_ORGANIC, issued, ours);
+        if (checkout && issued.step() >= 0 && story.plannedUs < durationUs) {
+            waits[issued.step() / STEPS_PER_HISTOGRAM].add(result.waitUs());
+        }
         for (Tier tier : TIERS) {
             if (issued.step() >= 0 && story.kind.calls(tier)) {
                 organicCalls[tier.ordinal()][issued.step()]++;
@@ -89,6 +103,9 @@ final class Timeline {
         count(Count.REFUSALS, ended, story.refusal(attempt));
         count(Count.GOOD, ended, isGood);
         count(Count.GOOD_CHECKOUTS, ended, isGood && story.kind == Kind.CHECKOUT);
+        boolean atOnce = isGood && story.isFirstTry(attempt);
+        count(Count.GOOD_AT_ONCE, ended, atOnce);
+        count(Count.GOOD_CHECKOUTS_AT_ONCE, ended, atOnce && story.kind == Kind.CHECKOUT);
         if (isGood && ended.step() >= 0) {
             good[ended.step() / STEPS_PER_HISTOGRAM].add(Story.latencyUs(attempt));
         }
@@ -100,6 +117,7 @@ final class Timeline {
         addRows(organicCalls, other.organicCalls);
         for (int i = 0; i < good.length; i++) {
             good[i].add(other.good[i]);
+            waits[i].add(other.waits[i]);
         }
     }
 
@@ -124,6 +142,11 @@ final class Timeline {
             all.add(good[i]);
         }
         return all;
+    }
+
+    /** Of the checkouts that began in this step's half second. */
+    Latencies waits(int step) {
+        return waits[step / STEPS_PER_HISTOGRAM];
     }
 
     /** The step that holds a moment, or the nearest end of the timeline. */

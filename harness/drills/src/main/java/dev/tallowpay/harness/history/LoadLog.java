@@ -45,7 +45,7 @@ public record LoadLog(
      *
      * @param ours whether its devices run the client under test, which the limit at the gateway binds
      */
-    public record StreamInfo(String name, String population, boolean ours, double patienceS) {}
+    public record StreamInfo(String name, String population, boolean ours) {}
 
     /** How late the generator began attempts, from the run's start on. */
     public record Lag(double percentile99Ms, double maxMs) {}

@@ -42,8 +42,15 @@ public record Threshold(
         REFUSAL_P99_MS,
         /** From a request's beginning to its good answer, over all its attempts. */
         FINISH_P99_S,
+        /** From a request's beginning to its definite answer; an unfinished one counts as its whole patience. */
+        WAIT_P50_S,
+        WAIT_P99_S,
         /** As in the recovery promise. Takes no stream, population, kind or window. */
         RECOVERY_S,
+        /** The same, without answers to retries. */
+        FIRST_ATTEMPT_RECOVERY_S,
+        /** Likewise, until 95% of new checkouts stay under 250 ms. */
+        LATENCY_RECOVERY_S,
         /** Healthy nodes that the supervisor restarted. Like the next three, it is for the whole run. */
         RESTARTS,
         /** Times that the autoscaler resized a tier. */

@@ -43,13 +43,13 @@ final class Callers {
     }
 
     private void begin(int device, Ask ask, long plannedAt, Extra extra, Runnable whenDone) {
-        ask.record().setStream(streamIndex);
+        ask.record().setStream(streamIndex).setPatienceMs((int) crowd.patienceMillis(device));
         // A trial measures what the cluster can carry, so nothing may add to the rate that it offers.
         Retrying retrying = spell.counted
                 ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
                 : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
         Call call = new Call(spell, ask, crowd.population, retrying, extra, ended -> {
-            crowd.settle(device, retrying.gateway());
+            crowd.settle(device, retrying);
             wants.learn(ended);
             if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
                 react(foreign, device, ended);

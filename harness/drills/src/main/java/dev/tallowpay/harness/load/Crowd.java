@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Names;
 import java.util.Arrays;
@@ -16,6 +18,7 @@ final class Crowd {
     private final int stride;
     private final @Nullable RetryRule comparison;
     private final short[] homes;
+    private int balancerTurn;
 
     Crowd(World world, int lane, Population population, int firstShopper) {
         int parts = world.settings().parts();
@@ -45,15 +48,25 @@ final class Crowd {
         return Math.floorMod(Catalog.scramble(shopper(device)), 2 * most + 1) - most;
     }
 
+    long patienceMillis(int device) {
+        return population.patience().millis(Catalog.scramble(~shopper(device)));
+    }
+
     /** The retry logic for one new request. */
     Retrying retrying(Lane lane, int device, boolean write, long now) {
-        int home = home(lane, device);
-        return switch (population.client()) {
-            case Client.Foreign foreign -> new RuledRetrying(lane, population, device, home, now, foreign);
-            case Client.Ours _
-            when comparison != null -> new RuledRetrying(lane, population, device, home, now, comparison);
-            case Client.Ours ours -> new OurRetrying(lane, population, ours, write, home, now);
+        boolean balanced = population.link().roundRobin();
+        long patienceNanos = MILLISECONDS.toNanos(patienceMillis(device));
+        Caller caller = balanced
+                ? new Caller(population, device, patienceNanos, 1, 0)
+                : new Caller(population, device, patienceNanos, lane.gateways(), home(lane, device));
+        Retrying client = switch (population.client()) {
+            case Client.Foreign foreign -> new RuledRetrying(lane, caller, now, foreign);
+            case Client.Ours _ when comparison != null -> new RuledRetrying(lane, caller, now, comparison);
+            case Client.Ours ours -> new OurRetrying(lane, caller, ours, write, now);
         };
+        return balanced
+                ? new Balanced(client, lane.gateways(), () -> Math.floorMod(balancerTurn++, lane.gateways()))
+                : client;
     }
 
     int home(Lane lane, int device) {
@@ -62,9 +75,9 @@ final class Crowd {
     }
 
     /** A sticky device stays with the gateway that it tried last. */
-    void settle(int device, int gateway) {
+    void settle(int device, Retrying ended) {
         if (homes.length > 0) {
-            homes[device] = (short) gateway;
+            homes[device] = (short) ended.gateway();
         }
     }
 }

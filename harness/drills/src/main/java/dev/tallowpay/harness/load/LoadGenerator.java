@@ -135,7 +135,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     private Duration longestPatience() {
         return world.workload().populations().stream()
-                .map(Population::patience)
+                .map(population -> population.patience().most())
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
     }
@@ -186,11 +186,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static StreamInfo info(Stream stream) {
         Population population = stream.population();
         boolean ours = population.client() instanceof Client.Ours;
-        return new StreamInfo(
-                stream.name(),
-                population.name(),
-                ours,
-                seconds(population.patience().toNanos()));
+        return new StreamInfo(stream.name(), population.name(), ours);
     }
 
     private static double seconds(long nanos) {

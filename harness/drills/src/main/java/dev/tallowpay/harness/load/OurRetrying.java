@@ -15,16 +15,16 @@ final class OurRetrying implements Retrying {
     private final Intention intention;
     private Survey survey = Survey.NONE;
 
-    OurRetrying(Lane lane, Population population, Client.Ours client, boolean write, int home, long now) {
+    OurRetrying(Lane lane, Caller caller, Client.Ours client, boolean write, long now) {
         this.lane = lane;
         surveys = client.surveys();
         intention = new Intention(
                 write,
-                lane.gateways(),
-                home,
+                caller.gateways(),
+                caller.home(),
                 now,
-                population.deadline().toNanos(),
-                population.patience().toNanos());
+                caller.population().deadline().toNanos(),
+                caller.patienceNanos());
     }
 
     @Override

@@ -5,17 +5,14 @@ import java.time.Duration;
 /**
  * Devices that behave alike. Each device is one shopper.
  *
- * @param patience how long a caller waits for a definite answer, over all attempts
- * @param deadline how long it waits for one attempt
+ * @param deadline how long a caller waits for one attempt
  */
-public record Population(String name, int devices, Duration patience, Duration deadline, Client client, Link link) {
-    public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
+public record Population(String name, int devices, Patience patience, Duration deadline, Client client, Link link) {
+    public static final Patience DEFAULT_PATIENCE = Patience.of(Duration.ofSeconds(30));
     public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(2);
 
     public Population {
         Require.between("devices", devices, 1, 100_000_000);
-        Require.between("patience in seconds", patience.toSeconds(), 0, 600);
-        Require.positive("patience", patience);
         Require.between("the deadline in milliseconds", deadline.toMillis(), 1, 30_000);
         Require.that(
                 link.latency().multipliedBy(2).compareTo(deadline) < 0,

@@ -2,12 +2,15 @@ package dev.tallowpay.harness.load;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests a second over time: straight lines between points, level before the first and after the
  * last. Two points at the same time make a step.
+ *
+ * @param period after which the line begins again; null if it never does
  */
-public record Rate(List<Point> points) {
+public record Rate(List<Point> points, @Nullable Duration period) {
     /** The rate at a time since the run's start. */
     public record Point(Duration at, double perSecond) {
         public Point {
@@ -18,11 +21,20 @@ public record Rate(List<Point> points) {
     public Rate {
         points = List.copyOf(points);
         Require.that(!points.isEmpty(), "a rate needs at least one point");
+        Require.that(
+                period == null
+                        || (period.isPositive()
+                                && period.compareTo(points.getLast().at()) >= 0),
+                "a rate can repeat only after its last point");
         for (int i = 1; i < points.size(); i++) {
             Require.that(
                     points.get(i).at().compareTo(points.get(i - 1).at()) >= 0,
                     "the points of a rate must be in order of time");
         }
+    }
+
+    public Rate(List<Point> points) {
+        this(points, null);
     }
 
     public static Rate steady(double perSecond) {
@@ -37,7 +49,8 @@ public record Rate(List<Point> points) {
         return points.stream().mapToDouble(Point::perSecond).max().orElseThrow();
     }
 
-    double perSecondAt(long nanos) {
+    double perSecondAt(long sinceStartNanos) {
+        long nanos = period == null ? sinceStartNanos : sinceStartNanos % period.toNanos();
         Point before = points.getFirst();
         if (nanos < before.at().toNanos()) {
             return before.perSecond();

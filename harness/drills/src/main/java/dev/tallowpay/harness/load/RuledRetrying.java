@@ -17,6 +17,7 @@ final class RuledRetrying implements Retrying {
     private final Lane lane;
     private final Population population;
     private final int device;
+    private final int gateways;
     private final RetryRule rule;
     private final boolean sendsDeadline;
     private final boolean marksRetries;
@@ -26,37 +27,32 @@ final class RuledRetrying implements Retrying {
     private int failedConnects;
     private long dueAt;
 
-    RuledRetrying(Lane lane, Population population, int device, int home, long now, RetryRule rule) {
-        this(lane, population, device, home, now, rule, true, true);
+    RuledRetrying(Lane lane, Caller caller, long now, RetryRule rule) {
+        this(lane, caller, now, rule, true, true);
     }
 
-    RuledRetrying(Lane lane, Population population, int device, int home, long now, Client.Foreign client) {
-        this(lane, population, device, home, now, schedule(client), client.sendsDeadline(), client.marksRetries());
+    RuledRetrying(Lane lane, Caller caller, long now, Client.Foreign client) {
+        this(lane, caller, now, schedule(client), client.sendsDeadline(), client.marksRetries());
     }
 
     private RuledRetrying(
-            Lane lane,
-            Population population,
-            int device,
-            int home,
-            long now,
-            RetryRule rule,
-            boolean sendsDeadline,
-            boolean marksRetries) {
+            Lane lane, Caller caller, long now, RetryRule rule, boolean sendsDeadline, boolean marksRetries) {
         this.lane = lane;
-        this.population = population;
-        this.device = device;
         this.rule = rule;
         this.sendsDeadline = sendsDeadline;
         this.marksRetries = marksRetries;
-        gateway = home;
+        population = caller.population();
+        device = caller.device();
+        gateways = caller.gateways();
+        gateway = caller.home();
         dueAt = now;
-        giveUpAt = now + population.patience().toNanos();
+        giveUpAt = now + caller.patienceNanos();
     }
 
     /** One attempt, at whichever gateway takes a connection. */
     static Retrying never(Lane lane, Population population, int home, long now) {
-        return new RuledRetrying(lane, population, 0, home, now, (_, _, _, _, _, _) -> RetryRule.GIVE_UP);
+        Caller caller = new Caller(population, 0, population.patience().most().toNanos(), lane.gateways(), home);
+        return new RuledRetrying(lane, caller, now, (_, _, _, _, _, _) -> RetryRule.GIVE_UP);
     }
 
     private static RetryRule schedule(Client.Foreign client) {
@@ -105,24 +101,24 @@ final class RuledRetrying implements Retrying {
             return false;
         }
         if (!population.link().sticky()) {
-            gateway = lane.random.nextInt(lane.gateways());
+            gateway = lane.random.nextInt(gateways);
         }
         return failed(answer.status(), MILLISECONDS.toNanos(answer.retryAfterMs()), now);
     }
 
     @Override
     public boolean silent(long now) {
-        gateway = lane.random.nextInt(lane.gateways());
+        gateway = lane.random.nextInt(gateways);
         return failed(0, 0, now);
     }
 
     /** Like any stock client, it tries each address that it knows before it calls the try a failure. */
     @Override
     public boolean unreachable(long now) {
-        if (++failedConnects >= lane.gateways()) {
+        if (++failedConnects >= gateways) {
             return silent(now);
         }
-        gateway = ((failedConnects == 1 ? lane.random.nextInt(lane.gateways()) : gateway) + 1) % lane.gateways();
+        gateway = ((failedConnects == 1 ? lane.random.nextInt(gateways) : gateway) + 1) % gateways;
         dueAt = now;
         return now < giveUpAt;
     }

@@ -37,6 +37,13 @@ final class Charts {
         return Chart.linear("Attempts per request", run, lines, "x", AMPLIFICATION_LIMIT);
     }
 
+    static Chart waits(Report run) {
+        List<Line> lines = List.of(
+                Line.peaks("p99", "pricing", run.series().waitP99S()).withGapsAtZero(),
+                Line.rate("median", "gateway", run.series().waitP50S()).withGapsAtZero());
+        return Chart.linear("Wait for a checkout, by when it began", run, lines, " s", null);
+    }
+
     static Chart attempts(Report run) {
         List<Line> lines = byTier(run.series().attemptsPerS()).stream()
                 .map(line -> Line.rate(line.label(), line.style(), line.values()))

@@ -27,10 +27,11 @@ public final class ComparisonImage {
             parts.add(Html.of(
                     """
                     <g transform="translate(%s 0)"><text class="policy" x="20" y="32">%s</text>
-                    <text x="20" y="52">Recovery: %s. Finished: %s. Worst load: %s.</text>%s%s</g>""",
+                    <text x="20" y="52">Recovery %s, p99 wait %s, finished %s, worst load %s</text>%s%s</g>""",
                     i * COLUMN,
                     runs.get(i).policy(),
                     headline.recovery(),
+                    headline.p99Wait(),
                     headline.finished(),
                     headline.amplification(),
                     chart(goodput.get(i), 82),

@@ -27,17 +27,20 @@ public final class ComparisonPage {
                         "Policy",
                         "Verdict",
                         "Recovery",
-                        "Checkouts finished",
-                        "Their median wait",
+                        "Median wait",
+                        "p99 wait",
+                        "Finished",
+                        "Lost",
                         "Worst load",
                         "Refusal p99",
                         "Warm p99"),
                 runs.stream().map(ComparisonPage::row));
         List<Chart> goodput = Charts.onOneScale(runs, Charts::goodput);
         List<Chart> amplification = runs.stream().map(Charts::amplification).toList();
+        List<Chart> waits = Charts.onOneScale(runs, Charts::waits);
         Stream<Html> sections = IntStream.range(0, runs.size())
-                .mapToObj(i -> section(runs.get(i), goodput.get(i), amplification.get(i)));
-        Html body = Html.of("%s%s%s", header, table, Html.join(sections));
+                .mapToObj(i -> section(runs.get(i), List.of(goodput.get(i), waits.get(i), amplification.get(i))));
+        Html body = Html.of("%s%s%s%s%s", header, table, ReportPage.TERMS, populations(runs), Html.join(sections));
         Files.writeString(
                 file, Html.page(first.scenario() + " under each policy", body).toString());
     }
@@ -48,14 +51,33 @@ public final class ComparisonPage {
                 Html.of("<a href='./%1$s/report.html'>%1$s</a>", run.policy()),
                 Html.badge(run.verdict()),
                 headline.recovery(),
-                headline.finished(),
                 headline.medianWait(),
+                headline.p99Wait(),
+                headline.finished(),
+                headline.lost(),
                 headline.amplification() + " at " + headline.busiestTier(),
                 Text.millis(run.refusalP99Ms()),
                 Text.millis(run.p99Ms()));
     }
 
-    private static Html section(Report run, Chart goodput, Chart amplification) {
+    private static Html populations(List<Report> runs) {
+        List<String> names = new Headline(runs.getFirst()).populations();
+        if (names.isEmpty()) {
+            return Html.EMPTY;
+        }
+        Stream<String> headings = names.stream().flatMap(name -> Stream.of(name + ": lost", "p99 wait"));
+        Stream<Html> rows = runs.stream()
+                .map(Headline::new)
+                .map(run -> Html.row(Stream.concat(
+                                Stream.of(run.run().policy()),
+                                names.stream().flatMap(name -> Stream.of(run.lost(name), run.p99Wait(name))))
+                        .toArray()));
+        return Html.section(
+                "By population",
+                Html.table(Stream.concat(Stream.of("Policy"), headings).toList(), rows));
+    }
+
+    private static Html section(Report run, List<Chart> charts) {
         String broken = run.promises().entrySet().stream()
                 .filter(promise -> promise.getValue() == Status.BROKEN)
                 .map(Map.Entry::getKey)
@@ -63,12 +85,11 @@ public final class ComparisonPage {
         return Html.section(
                 run.policy(),
                 Html.of(
-                        "<p class='quiet'>%s. Promises held: %s%s.</p>%s<div class='pair'>%s%s</div>",
+                        "<p class='quiet'>%s. Promises held: %s%s.</p>%s<div class='trio'>%s</div>",
                         PolicyName.parse(run.policy()).description(),
                         new Headline(run).promisesHeld(),
                         broken.isEmpty() ? "" : "; broken: " + broken,
                         ReportPage.voidNotices(run),
-                        goodput.figure(),
-                        amplification.figure()));
+                        Html.join(charts.stream().map(Chart::figure))));
     }
 }

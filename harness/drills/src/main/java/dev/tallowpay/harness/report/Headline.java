@@ -2,33 +2,34 @@ package dev.tallowpay.harness.report;
 
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.check.Report.FaultResult;
+import dev.tallowpay.harness.check.Report.Shoppers;
 import dev.tallowpay.harness.check.Status;
 import dev.tallowpay.rpc.Tier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The few figures by which a run is told apart from another. With several faults, each is the worst. */
 record Headline(Report run) {
     String recovery() {
+        return slowest(FaultResult::recoveryS);
+    }
+
+    String latencyRecovery() {
+        return slowest(FaultResult::latencyRecoveryS);
+    }
+
+    private String slowest(Function<FaultResult, @Nullable Double> recoveryS) {
         return run.faults().stream()
-                .map(Headline::recoveryS)
+                .map(fault -> Objects.requireNonNullElse(recoveryS.apply(fault), Double.POSITIVE_INFINITY))
                 .max(Double::compare)
-                .map(Headline::seconds)
+                .map(Text::recovery)
                 .orElse(Text.NONE);
-    }
-
-    static String recovery(FaultResult fault) {
-        return seconds(recoveryS(fault));
-    }
-
-    private static double recoveryS(FaultResult fault) {
-        return Objects.requireNonNullElse(fault.recoveryS(), Double.POSITIVE_INFINITY);
-    }
-
-    private static String seconds(double seconds) {
-        return Double.isFinite(seconds) ? Text.format("%.1f s", seconds) : "not seen";
     }
 
     String finished() {
@@ -39,12 +40,58 @@ record Headline(Report run) {
                 .orElse(null));
     }
 
-    String medianWait() {
+    String lost() {
         return run.faults().stream()
-                .map(FaultResult::checkoutsFinishedP50S)
+                .map(fault -> (double) fault.checkoutsLost())
                 .max(Double::compare)
-                .map(Headline::seconds)
+                .map(Text::count)
                 .orElse(Text.NONE);
+    }
+
+    String medianWait() {
+        return longest(FaultResult::waitP50S);
+    }
+
+    String p99Wait() {
+        return longest(FaultResult::waitP99S);
+    }
+
+    private String longest(Function<FaultResult, @Nullable Double> waitS) {
+        return Text.duration(run.faults().stream()
+                .map(waitS)
+                .filter(Objects::nonNull)
+                .max(Double::compare)
+                .orElse(null));
+    }
+
+    /** The populations whose checkouts a fault affected; none if there is only one. */
+    List<String> populations() {
+        List<String> names = run.faults().stream()
+                .flatMap(fault -> fault.populations().entrySet().stream())
+                .filter(population -> population.getValue().checkouts() > 0)
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList();
+        return names.size() > 1 ? names : List.of();
+    }
+
+    String lost(String population) {
+        return Text.count(
+                shoppers(population).mapToDouble(Shoppers::checkoutsLost).max().orElse(0));
+    }
+
+    String p99Wait(String population) {
+        return Text.duration(shoppers(population)
+                .map(Shoppers::waitP99S)
+                .filter(Objects::nonNull)
+                .max(Double::compare)
+                .orElse(null));
+    }
+
+    private Stream<Shoppers> shoppers(String population) {
+        return run.faults().stream()
+                .map(fault -> fault.populations().get(population))
+                .filter(Objects::nonNull);
     }
 
     String amplification() {

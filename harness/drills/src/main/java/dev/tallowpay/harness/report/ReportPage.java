@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 
 /** One drill as one self-contained page: the verdict first, then the evidence for it. */
 public final class ReportPage {
+    static final Html TERMS = Html.of("""
+            <p class='quiet terms'>Recovery: from the fault's end until goodput stayed at 90%%. Finished: of the checkouts
+            that began during the fault. Wait and lost: of all that began from its start until 30 s after its end; a
+            checkout that was never finished counts as its shopper's whole patience.</p>""");
+
     private static final int MAX_NODES_NAMED = 4;
 
     private final Report run;
@@ -45,10 +50,14 @@ public final class ReportPage {
         List<Html> tiles = new ArrayList<>();
         if (!run.faults().isEmpty()) {
             tiles.add(tile(headline.recovery(), "until goodput was back at 90%"));
+            tiles.add(tile(headline.p99Wait(), "shoppers' wait at p99; median " + headline.medianWait()));
             tiles.add(tile(headline.finished(), "of checkouts begun in a fault finished"));
         }
         tiles.add(tile(headline.amplification(), "organic rate at worst, at " + headline.busiestTier()));
-        tiles.add(tile(Text.count(run.goodputPerS()) + "/s", "good answers, p99 " + Text.millis(run.p99Ms())));
+        tiles.add(tile(
+                Text.count(run.goodputPerS()) + "/s",
+                (run.faults().isEmpty() ? "good answers, p99 " : "good answers before any fault, p99 ")
+                        + Text.millis(run.p99Ms())));
         return Html.of(
                 """
                 <header><p class="kicker">Tallowpay drill</p>
@@ -102,7 +111,7 @@ public final class ReportPage {
     }
 
     private Html charts() {
-        Stream<Chart> main = Stream.of(Charts.goodput(run), Charts.amplification(run));
+        Stream<Chart> main = Stream.of(Charts.goodput(run), Charts.waits(run), Charts.amplification(run));
         Stream<Chart> more = Stream.of(
                         Charts.attempts(run), Charts.failures(run), Charts.latency(run), Charts.limits(run))
                 .filter(chart -> !chart.lines().isEmpty());
@@ -114,9 +123,17 @@ public final class ReportPage {
         if (run.faults().isEmpty()) {
             return Html.EMPTY;
         }
-        return Html.table(
-                List.of("Fault", "Time", "Recovery", "Checkouts finished", "Refusal p99", "Timed out", "p99", "p99.9"),
+        Html faults = Html.table(
+                List.of("Fault", "Time", "Recovery", "p99 wait", "Finished", "Lost", "Refusal p99", "Timed out"),
                 run.faults().stream().map(ReportPage::fault));
+        Headline headline = new Headline(run);
+        Html populations = headline.populations().isEmpty()
+                ? Html.EMPTY
+                : Html.table(
+                        List.of("Population", "Lost", "p99 wait"),
+                        headline.populations().stream()
+                                .map(name -> Html.row(name, headline.lost(name), headline.p99Wait(name))));
+        return Html.of("%s%s%s", faults, populations, TERMS);
     }
 
     private static Html fault(FaultResult fault) {
@@ -128,12 +145,20 @@ public final class ReportPage {
                 fault.endS() == null
                         ? Text.format("from %.1f s", fault.startS())
                         : Text.format("%.1f to %.1f s", fault.startS(), fault.endS()),
-                Headline.recovery(fault),
-                Text.share(fault.checkoutsFinishedShare()) + " of " + Text.count((double) fault.checkouts()),
+                Html.of(
+                        "%s<div class='quiet'>first attempts %s<br>latency %s</div>",
+                        Text.recovery(fault.recoveryS()),
+                        Text.recovery(fault.firstAttemptRecoveryS()),
+                        Text.recovery(fault.latencyRecoveryS())),
+                Html.of(
+                        "%s<div class='quiet'>median %s</div>",
+                        Text.duration(fault.waitP99S()), Text.duration(fault.waitP50S())),
+                Html.of(
+                        "%s<div class='quiet'>of %s</div>",
+                        Text.share(fault.checkoutsFinishedShare()), Text.count((double) fault.checkouts())),
+                Text.count((double) fault.checkoutsLost()),
                 Text.millis(fault.refusalP99Ms()),
-                Text.share(fault.timeoutShare()),
-                Text.millis(fault.p99Ms()),
-                Text.millis(fault.p999Ms()));
+                Text.share(fault.timeoutShare()));
     }
 
     private Html notes() {

@@ -22,22 +22,37 @@ public final class Summary {
                                 report.p99Ms(),
                                 report.serverCpuUsPerRequest()));
         for (Report.FaultResult fault : report.faults()) {
-            text.append(
-                    "Fault %s at %.1f s: recovery %s; %s of %,d checkouts finished; refusal p99 %.1f ms; %.1f%% of attempts timed out%n"
-                            .formatted(
-                                    fault.id(),
-                                    fault.startS(),
-                                    Headline.recovery(fault),
-                                    Text.share(fault.checkoutsFinishedShare()),
-                                    fault.checkouts(),
-                                    fault.refusalP99Ms(),
-                                    100 * fault.timeoutShare()));
+            text.append(fault(fault));
+        }
+        Headline headline = new Headline(report);
+        for (String population : headline.populations()) {
+            text.append("Population %s: %s checkouts lost; p99 wait %s%n"
+                    .formatted(population, headline.lost(population), headline.p99Wait(population)));
         }
         text.append(verdict(report.verdict(), report.voidCauses()));
         if (report.verdict() != Report.Verdict.PASS) {
             text.append(LINE).append("Replay: ").append(report.replay());
         }
         return text.toString();
+    }
+
+    private static String fault(Report.FaultResult fault) {
+        return """
+                Fault %s at %.1f s: recovery %s (first attempts %s, latency %s); shoppers waited %s at the median, %s at p99
+                    %s of its %,d checkouts finished, %,d lost in all; refusal p99 %.1f ms; %.1f%% of attempts timed out
+                """.formatted(
+                        fault.id(),
+                        fault.startS(),
+                        Text.recovery(fault.recoveryS()),
+                        Text.recovery(fault.firstAttemptRecoveryS()),
+                        Text.recovery(fault.latencyRecoveryS()),
+                        Text.duration(fault.waitP50S()),
+                        Text.duration(fault.waitP99S()),
+                        Text.share(fault.checkoutsFinishedShare()),
+                        fault.checkouts(),
+                        fault.checkoutsLost(),
+                        fault.refusalP99Ms(),
+                        100 * fault.timeoutShare());
     }
 
     public static String findings(List<Finding> findings) {

@@ -8,9 +8,9 @@ public final class TerminalTable {
     private TerminalTable() {}
 
     public static String of(List<Report> runs) {
-        String row = "%-22s %-7s %9s %9s %11s %9s\n";
+        String row = "%-21s %-7s %9s %9s %9s %11s %8s\n";
         StringBuilder out = new StringBuilder(
-                Text.format(row, "policy", "verdict", "recovery", "finished", "worst load", "promises"));
+                Text.format(row, "policy", "verdict", "recovery", "p99 wait", "finished", "worst load", "promises"));
         for (Report run : runs) {
             Headline headline = new Headline(run);
             out.append(Text.format(
@@ -18,6 +18,7 @@ public final class TerminalTable {
                     run.policy(),
                     Text.label(run.verdict()),
                     headline.recovery(),
+                    headline.p99Wait(),
                     headline.finished(),
                     headline.amplification(),
                     headline.promisesHeld()));

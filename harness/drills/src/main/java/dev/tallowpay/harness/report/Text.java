@@ -40,6 +40,19 @@ final class Text {
         return value < 100 ? format("%.1f ms", value) : count(value) + " ms";
     }
 
+    /** A wait, which may be a few milliseconds or half a minute. */
+    static String duration(@Nullable Double seconds) {
+        if (seconds == null) {
+            return NONE;
+        }
+        return seconds < 0.9995 ? format("%.0f ms", seconds * 1e3) : format("%.1f s", seconds);
+    }
+
+    /** Null stands for a recovery that never came. */
+    static String recovery(@Nullable Double seconds) {
+        return seconds == null || seconds.isInfinite() ? "not seen" : format("%.1f s", seconds);
+    }
+
     static String ratio(double value) {
         return format("%.2fx", value);
     }

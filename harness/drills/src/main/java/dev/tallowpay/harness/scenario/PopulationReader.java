@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.load.Client;
 import dev.tallowpay.harness.load.Link;
+import dev.tallowpay.harness.load.Patience;
 import dev.tallowpay.harness.load.Population;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,14 +37,18 @@ final class PopulationReader {
                 "latency",
                 "read_bytes_per_s",
                 "clock_offset",
-                "sticky");
+                "sticky",
+                "round_robin");
         if (fields.map().has("foreign") && fields.map().has("surveys")) {
             throw fields.map().required("surveys").error("only our own client surveys gateways");
         }
         return fields.build(() -> new Population(
                 name,
                 fields.count("devices", DEFAULT_DEVICES),
-                fields.time("patience", Population.DEFAULT_PATIENCE),
+                fields.map()
+                        .optional("patience")
+                        .map(PopulationReader::patience)
+                        .orElse(Population.DEFAULT_PATIENCE),
                 fields.time("deadline", Population.DEFAULT_DEADLINE),
                 fields.map()
                         .optional("foreign")
@@ -53,7 +58,17 @@ final class PopulationReader {
                         fields.time("latency", Link.IDEAL.latency()),
                         fields.count("read_bytes_per_s", Link.IDEAL.readBytesPerSecond()),
                         fields.time("clock_offset", Link.IDEAL.clockOffset()),
-                        fields.flag("sticky", Link.IDEAL.sticky()))));
+                        fields.flag("sticky", Link.IDEAL.sticky()),
+                        fields.flag("round_robin", Link.IDEAL.roundRobin()))));
+    }
+
+    private static Patience patience(YamlValue value) {
+        if (!value.isMap()) {
+            return Patience.of(value.asDuration());
+        }
+        YamlMap range = value.asMap("from", "to");
+        return new Patience(
+                range.required("from").asDuration(), range.required("to").asDuration());
     }
 
     private static Client foreign(YamlValue value) {

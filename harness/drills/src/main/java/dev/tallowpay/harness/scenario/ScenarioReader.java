@@ -61,10 +61,25 @@ public final class ScenarioReader {
             "supervised",
             "supervised-naively",
             "staircase",
+            "waiting-shoppers",
+            "all-waiting-10s",
+            "half-waiting-10s",
+            "stock-clients",
+            "balanced-clients",
+            "mixed-crowd",
+            "late-gateway",
+            "stall-then-growth",
+            "flash-crowd",
+            "quiet-then-busy",
+            "catalog-import",
+            "pause-then-reads",
+            "starved-machine",
+            "dark-zone",
+            "flapping-link",
             "chaos");
 
-    /** The promise allows 15 s, and then wants 10 s of good windows, each 1 s long. */
-    private static final Duration FULL_TAIL = Duration.ofSeconds(27);
+    /** Shoppers' waits are taken over this long after a fault. It also covers recovery: 15 s, and 10 s of proof. */
+    private static final Duration FULL_TAIL = Duration.ofSeconds(30);
 
     private static final Duration SHORTEST_TAIL = Duration.ofSeconds(12);
 

@@ -61,7 +61,7 @@ final class ThresholdReader {
 
     private static void requireMeasurable(YamlMap map, Threshold.Metric metric, YamlMap root, List<FaultPlan> faults) {
         String needed = switch (metric) {
-            case RECOVERY_S -> faults.isEmpty() ? "a fault" : "";
+            case RECOVERY_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S -> faults.isEmpty() ? "a fault" : "";
             case RESTARTS -> root.has("supervisor") ? "" : "a supervisor";
             case SCALING_MOVES -> root.has("autoscaler") ? "" : "an autoscaler";
             default -> "";
@@ -70,7 +70,8 @@ final class ThresholdReader {
             throw map.required("metric").error("can be measured only in a scenario with " + needed);
         }
         List<String> ignored = switch (metric) {
-            case RECOVERY_S -> List.of("stream", "population", "kind", "from", "to");
+            case RECOVERY_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
+                List.of("stream", "population", "kind", "from", "to");
             case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S ->
                 List.of("stream", "population", "kind", "from", "to", "during");
             default -> List.of();

@@ -59,7 +59,17 @@ final class WorkloadReader {
 
     private Stream stream(String name, YamlValue value, Map<String, Population> populations) {
         Fields stream = Fields.of(
-                value, "population", "rate", "burst", "aligned_to", "callers", "pause", "mix", "shape", "keys");
+                value,
+                "population",
+                "rate",
+                "repeat_every",
+                "burst",
+                "aligned_to",
+                "callers",
+                "pause",
+                "mix",
+                "shape",
+                "keys");
         YamlMap map = stream.map();
         return stream.build(() -> new Stream(
                 name,
@@ -84,6 +94,9 @@ final class WorkloadReader {
 
     private Arrivals arrivals(Fields stream) {
         YamlMap map = stream.map();
+        if (map.has("repeat_every") && !map.has("rate")) {
+            throw map.required("repeat_every").error("needs 'rate'");
+        }
         if (map.has("callers")) {
             if (map.has("rate") || map.has("burst") || map.has("aligned_to")) {
                 throw map.error("callers in a closed loop set their own pace; remove 'rate', 'burst' and 'aligned_to'");
@@ -96,7 +109,9 @@ final class WorkloadReader {
         if (map.has("burst") && map.has("aligned_to")) {
             throw map.error("give 'burst' or 'aligned_to', not both");
         }
-        Rate rate = rate(map.required("rate"));
+        Rate rate = new Rate(
+                rate(map.required("rate")).points(),
+                map.optional("repeat_every").map(YamlValue::asDuration).orElse(null));
         if (map.has("burst")) {
             return new Arrivals.Bursty(rate, stream.count("burst", 0));
         }

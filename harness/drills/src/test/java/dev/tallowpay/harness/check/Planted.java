@@ -106,6 +106,7 @@ final class Planted {
                 .setCounterpart(kind == Kind.TOP_UP ? OPERATOR : SHOP)
                 .setPlannedUs(RunRecord.micros(atS))
                 .setLines(1)
+                .setPatienceMs(30_000)
                 .setAmount(amount);
         for (Attempt.Builder attempt : attempts) {
             attempt.setNumber(request.getAttemptsCount() + 1);
@@ -204,7 +205,7 @@ final class Planted {
             finalStates.values().forEach(state -> history.add(state.build()));
         }
         List<StreamInfo> streams =
-                List.of(new StreamInfo("main", "ours", true, 30), new StreamInfo("rude", "foreign", false, 30));
+                List.of(new StreamInfo("main", "ours", true), new StreamInfo("rude", "foreign", false));
         Json.write(
                 part.loadLog(),
                 new LoadLog(

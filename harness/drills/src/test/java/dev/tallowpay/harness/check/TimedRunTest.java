@@ -136,10 +136,10 @@ class TimedRunTest {
     }
 
     @Test
-    void aSecondFaultStopsTheClockButDoesNotResetIt() throws IOException {
+    void aSecondFaultNeitherStopsTheClockNorResetsIt() throws IOException {
         run.fault("second", 19, 20);
         Report report = play(40, outageUntil(30));
-        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(19.9, 9.9);
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(20.9, 9.9);
         assertThat(Planted.broken(report)).containsExactly("recovery");
     }
 
@@ -462,5 +462,42 @@ class TimedRunTest {
 
         run.checkout(1, charged(++orders));
         assertThat(run.check().verdict()).as("with a lost write").isEqualTo(Verdict.FAIL);
+    }
+
+    @Test
+    void waitsCoverTheAftermathAndCountTheLostAsTheirWholePatience() throws IOException {
+        Report report = play(45, atS -> {
+            if (atS >= 5 && atS < 5.2) {
+                run.checkout(atS, refused()).setPatienceMs(20_000).setStream(Planted.FOREIGN_STREAM);
+            } else if (atS >= 5 && atS < 25) {
+                order(atS, charged(++orders).setTookUs(1_500_000));
+            } else if (atS >= 39) {
+                run.checkout(atS, refused());
+            } else {
+                serve(atS);
+            }
+        });
+
+        FaultResult fault = report.faults().getFirst();
+        assertThat(fault.checkoutsLost()).isEqualTo(100);
+        assertThat(fault.waitP50S()).isCloseTo(1.5, within(0.02));
+        assertThat(fault.waitP99S()).isCloseTo(1.5, within(0.02));
+        assertThat(fault.populations()).containsEntry("foreign", new Report.Shoppers(100, 100, 20.0, 20.0));
+        assertThat(fault.recoveryS()).isZero();
+        assertThat(fault.latencyRecoveryS()).isEqualTo(16.0);
+    }
+
+    @Test
+    void answersToRetriesDoNotCountTowardsFirstAttemptRecovery() throws IOException {
+        Report report = play(30, atS -> {
+            if (atS >= 5 && atS < 14) {
+                order(atS, refused(), charged(++orders).setPlannedUs(10_000));
+            } else {
+                serve(atS);
+            }
+        });
+
+        assertThat(report.faults().getFirst().recoveryS()).isZero();
+        assertThat(report.faults().getFirst().firstAttemptRecoveryS()).isCloseTo(4.9, within(1e-9));
     }
 }

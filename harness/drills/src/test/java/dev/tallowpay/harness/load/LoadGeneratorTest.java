@@ -134,8 +134,8 @@ class LoadGeneratorTest {
 
     @Test
     void aSilentGatewaySlowsNobodyAndWarnsNobodyOff() throws Exception {
-        Population brief =
-                new Population("brief", 100, Duration.ofSeconds(2), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+        Population brief = new Population(
+                "brief", 100, Patience.of(Duration.ofSeconds(2)), OURS.deadline(), new Client.Ours(), Link.IDEAL);
         Shape large = new Shape(0, 0, 0, 0, 100, 100, 20);
         Stream stream =
                 new Stream("large", brief, new Arrivals.Poisson(Rate.steady(200)), Mix.CHECKOUT, large, KeyMisuse.NONE);
@@ -160,6 +160,25 @@ class LoadGeneratorTest {
                     .allSatisfy(request -> assertThat(request.getAttemptsList())
                             .map(Attempt::getGateway)
                             .containsExactly(1));
+        }
+    }
+
+    @Test
+    void aBalancerDealsAttemptsOutWhateverTheirTicketsAndPatienceIsSpread() throws Exception {
+        Patience spread = new Patience(Duration.ofSeconds(5), Duration.ofSeconds(30));
+        Link balanced = new Link(Duration.ZERO, 0, Duration.ZERO, false, true);
+        Population crowd = new Population("crowd", 1_000, spread, OURS.deadline(), new Client.Ours(), balanced);
+        try (MockGateway booking = new MockGateway(_ -> BOOKED);
+                MockGateway serving = new MockGateway(_ -> DECLINED)) {
+            List<Request> requests = run(checkouts(crowd), booking.url(), serving.url());
+
+            assertThat(serving.checkouts()).anyMatch(seen -> seen.headers().contains("retry-ticket"));
+            assertThat(booking.checkouts()).anyMatch(seen -> seen.headers().contains("retry-ticket"));
+            assertThat(requests)
+                    .map(Request::getPatienceMs)
+                    .allMatch(millis -> millis >= 5_000 && millis <= 30_000)
+                    .anyMatch(millis -> millis < 15_000)
+                    .anyMatch(millis -> millis > 20_000);
         }
     }
 }

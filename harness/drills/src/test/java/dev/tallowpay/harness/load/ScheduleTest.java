@@ -31,6 +31,16 @@ class ScheduleTest {
     }
 
     @Test
+    void aRateWithAPeriodBeginsAgain() {
+        Rate rising = new Rate(
+                List.of(new Rate.Point(Duration.ZERO, 0), new Rate.Point(Duration.ofSeconds(4), 400)),
+                Duration.ofSeconds(5));
+
+        assertThat(rising.perSecondAt(Duration.ofMillis(9_500).toNanos())).isEqualTo(400);
+        assertThat(rising.perSecondAt(Duration.ofSeconds(11).toNanos())).isEqualTo(100);
+    }
+
+    @Test
     void arrivalsFollowTheRate() {
         List<Long> moments = moments(1_000_000);
         assertThat(moments.getFirst()).isGreaterThan(SECOND);

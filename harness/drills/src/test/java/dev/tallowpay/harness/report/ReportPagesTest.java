@@ -39,6 +39,21 @@ class ReportPagesTest {
                         "broken", "amplification", "9.5x", "at most 1.2x", "evidence of stall", "replay stall");
     }
 
+    @Test
+    void everyViewShowsTheShoppersWaitBesideTheRecovery() throws IOException {
+        Report run = run("naive", "stall", 100);
+        ComparisonPage.write(List.of(run), dir.resolve("compare.html"));
+        ComparisonImage.write(List.of(run), dir.resolve("compare.svg"));
+
+        assertThat(List.of(
+                        page(run),
+                        Files.readString(dir.resolve("compare.html")),
+                        Files.readString(dir.resolve("compare.svg")),
+                        TerminalTable.of(List.of(run)),
+                        Summary.of(run)))
+                .allSatisfy(view -> assertThat(view).containsSubsequence("not seen", "23.0 s"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 100, 1_000_000})
     void thePageStaysSmallAndWellFormedForARunOfAnyLength(int steps) throws IOException {
@@ -108,11 +123,13 @@ class ReportPagesTest {
                 {"verdict": "fail", "void_causes": [%2$s], "policy": "%1$s", "scenario": %2$s, "replay": %3$s,
                  "nodes": {"gateway": 1}, "promises": {"amplification": "broken"}, "amplification": {"ledger": 9.5},
                  "background_calls": {}, "handled_by_node": {"ledger-0": 5}, "notes": [%2$s],
-                 "faults": [{"id": %2$s, "kind": "freeze", "nodes": [%2$s], "start_s": 2, "end_s": 6}],
+                 "faults": [{"id": %2$s, "kind": "freeze", "nodes": [%2$s], "start_s": 2, "end_s": 6,
+                             "wait_p50_s": 0.004, "wait_p99_s": 23.04, "populations": {%2$s: {}}}],
                  "findings": [{"name": "amplification", "status": "broken", "limit": "at most 1.2x",
                                "measured": "9.5x", "evidence": [%4$s]}],
                  "series": {"step_s": 0.1, "offered_per_s": %5$s, "goodput_per_s": %5$s, "refusals_per_s": %5$s,
-                            "timeouts_per_s": %5$s, "p50_ms": %5$s, "p99_ms": %5$s, "attempts_per_s": %6$s,
+                            "timeouts_per_s": %5$s, "p50_ms": %5$s, "p99_ms": %5$s,
+                            "wait_p50_s": %5$s, "wait_p99_s": %5$s, "attempts_per_s": %6$s,
                             "amplification": %6$s, "window_ends": %7$s, "concurrency_limit": %6$s}}
                 """.formatted(
                         policy,

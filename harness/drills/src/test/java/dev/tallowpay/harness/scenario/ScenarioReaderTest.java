@@ -80,7 +80,7 @@ class ScenarioReaderTest {
         assertThat(scenario.faults())
                 .extracting(fault -> fault.at().toSeconds())
                 .containsExactly(5L, 9L, 13L);
-        assertThat(scenario.duration()).isEqualTo(Duration.ofSeconds(14 + 27));
+        assertThat(scenario.duration()).isEqualTo(Duration.ofSeconds(14 + 30));
     }
 
     @Test

@@ -36,3 +36,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
             exp_annotations: {summary: Store group 1 has no leader.}
+
+  - name: a leader that has lost history pages at once
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_store_leader{group="1", instance="store-3"}', values: 1x20}
+      - {series: 'tallowpay_store_history_lost{group="1", instance="store-3"}', values: 1x20}
+    alert_rule_test:
+      - alertname: HistoryLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, group: "1"}
+            exp_annotations: {summary: Store group 1 lacks payments that other groups have settled with it.}

@@ -39,6 +39,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Credits have waited {{ $value | humanizeDuration }} in the outbox of group {{ $labels.group }}."
+      # No blip sets this, so it does not wait.
+      - alert: HistoryLost
+        expr: max by (group) (tallowpay_store_history_lost and on (instance) tallowpay_store_leader == 1) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Store group {{ $labels.group }} lacks payments that other groups have settled with it."
+
       - alert: NodeDown
         expr: up{job="tallowpay", spare="false"} == 0
         for: 1m

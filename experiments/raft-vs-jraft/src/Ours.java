@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -67,6 +68,11 @@ final class Ours {
     }
 
     private static final class Idle implements StateMachine {
+        @Override
+        public Map<String, Object> status() {
+            return Map.of();
+        }
+
         private long index;
         private long term;
         private long time;

@@ -25,7 +25,7 @@ _CODES = {
     410: {"key_closed"},
     422: {"key_reused"},
     429: {"unfair", "retry_budget"},
-    503: {"overloaded", "stalled", "unavailable", "order_not_settled", "unread"},
+    503: {"overloaded", "stalled", "unavailable", "order_not_settled", "history_lost", "unread"},
     504: {"expired"},
 }
 _TOPICS = {

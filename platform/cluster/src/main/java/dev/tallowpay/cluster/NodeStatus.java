@@ -23,4 +23,9 @@ public record NodeStatus(Slot slot, OptionalLong pid, State state, JsonNode fact
     public boolean leader() {
         return facts.path("role").asText().equals("leader");
     }
+
+    /** Whether this store replica's group has, in its current term, compared its history with every other group's. */
+    boolean hasCompared() {
+        return facts.path("compared_term").asLong() >= facts.path("term").asLong();
+    }
 }

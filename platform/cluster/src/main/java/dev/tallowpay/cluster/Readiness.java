@@ -42,6 +42,32 @@ final class Readiness {
             pause("these nodes are still starting: "
                     + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
         }
+        awaitAgreement();
+    }
+
+    /** Every shard is serving by now, so each leader here soon compares its history with all the others'. */
+    private void awaitAgreement() {
+        List<Slot> stores =
+                nodes.stream().filter(slot -> slot.tier() == Tier.STORE).toList();
+        List<NodeStatus> leaders = leadersAmong(stores);
+        while (!leaders.stream().allMatch(NodeStatus::hasCompared)) {
+            pause("the store groups have not compared their histories, for which they need a ledger");
+            leaders = leadersAmong(stores);
+        }
+        List<String> losses = leaders.stream()
+                .filter(leader -> leader.facts().has("history_lost"))
+                .map(leader -> "Store group " + leader.slot().group() + " has lost history, and takes no writes: "
+                        + leader.facts().get("history_lost").asText() + ".")
+                .toList();
+        if (!losses.isEmpty()) {
+            throw new ClusterException(
+                    String.join("\n", losses)
+                            + "\nIts data is an older copy, or was begun afresh. Put its newest data back, or restore all groups from one backup.");
+        }
+    }
+
+    private List<NodeStatus> leadersAmong(List<Slot> stores) {
+        return cluster.status(stores).stream().filter(NodeStatus::leader).toList();
     }
 
     /**

@@ -105,6 +105,7 @@ public record Exchange(Call call, Request request, Service store, Consumer<Reply
             case OPEN -> response.setRejection(Trusted.parse(Rejection.parser(), decision.getResult()));
             case MISMATCH ->
                 response.clear().setRejection(Rejection.newBuilder().setReason(Rejection.Reason.KEY_REUSED));
+            case HISTORY_LOST -> response.setRejection(Rejection.newBuilder().setReason(Rejection.Reason.HISTORY_LOST));
             case BACKLOGGED -> {
                 // Not OVERLOADED: the shard still has room for other callers' writes.
                 refuse(Cause.UNFAIR);

@@ -13,6 +13,7 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Send;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Balances, and the only way to change them: a transfer, whose two entries sum to zero. */
 final class Accounts {
@@ -56,6 +57,7 @@ final class Accounts {
                 .addMutations(History.append(event.setChange(-amount).setCounterparty(payee)))
                 .addSends(Send.newBuilder()
                         .setOwner(payee)
+                        .setEpoch(ThreadLocalRandom.current().nextLong() | 1)
                         .addMutations(Ops.add(balance(payee), amount))
                         .addMutations(History.append(event.setChange(amount).setCounterparty(payer)))
                         .addAllMutations(List.of(alsoForPayee)));

@@ -2,6 +2,7 @@ package dev.tallowpay.ledger;
 
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.KeyState;
+import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.store.api.Decision;
@@ -31,7 +32,11 @@ final class Keys {
     private static void report(Exchange exchange, StoreRequest.Builder question) {
         exchange.ask(question, answer -> {
             Decision decision = answer.getDecision();
-            exchange.answer(Response.newBuilder().setKeyState(state(decision)).setRequestId(decision.getRequestId()));
+            exchange.answer(
+                    decision.getState() == Decision.State.HISTORY_LOST
+                            ? Response.newBuilder()
+                                    .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.HISTORY_LOST))
+                            : Response.newBuilder().setKeyState(state(decision)).setRequestId(decision.getRequestId()));
         });
     }
 
@@ -40,7 +45,7 @@ final class Keys {
             case OPEN -> KeyState.KEY_STATE_OPEN;
             case APPLIED -> KeyState.KEY_STATE_APPLIED;
             case DECLINED, CLOSED -> KeyState.KEY_STATE_NOT_APPLIED;
-            case MISMATCH, BACKLOGGED, UNRECOGNIZED ->
+            case MISMATCH, BACKLOGGED, HISTORY_LOST, UNRECOGNIZED ->
                 throw new IllegalStateException("not the state of a key: " + decision.getStateValue());
         };
     }

@@ -112,6 +112,7 @@ final class Relay {
             int sends = parcel.getSendsCount();
             deliver(parcel, sends >= BUSY_SENDS || waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
         }
+        pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false));
         pullEnded();
     }
 

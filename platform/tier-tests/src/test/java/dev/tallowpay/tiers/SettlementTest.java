@@ -148,6 +148,9 @@ class SettlementTest {
     void aDestinationGetsOneDeliveryForEachLookOfTheFirstLedger() throws IOException {
         // Eleven shards share one lane, and so one line.
         try (World world = new World(1, 1, 3, 11)) {
+            // The shards first compare their histories, once.
+            world.time.pass(PROMISE);
+            int comparisons = world.served(StoreRequest.KindCase.DELIVER);
             String shopper = world.subjectOn(0, "shopper:s");
             for (int step = 0; step < 200; step++) {
                 for (int source = 1; source <= 4; source++) {
@@ -159,7 +162,7 @@ class SettlementTest {
             world.time.pass(PROMISE);
 
             assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 800);
-            assertThat(world.served(StoreRequest.KindCase.DELIVER))
+            assertThat(world.served(StoreRequest.KindCase.DELIVER) - comparisons)
                     .as("in 4 s, at five looks a second")
                     .isLessThanOrEqualTo(25);
         }

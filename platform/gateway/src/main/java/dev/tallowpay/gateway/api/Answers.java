@@ -31,6 +31,8 @@ final class Answers {
     /** How long a credit takes to reach the other party when all is well. */
     private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long OPERATOR_NANOS = 30_000_000_000L;
+
     private static final long UNREAD_HINT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final JsonWriter writer = new JsonWriter();
@@ -126,6 +128,7 @@ final class Answers {
             case UNKNOWN_CURSOR ->
                 problem(Problem.INVALID_FIELD, "after lies beyond the end of this caller's history", _ -> {});
             case ORDER_NOT_SETTLED -> hinted(refused(Problem.ORDER_NOT_SETTLED, true), SETTLEMENT_NANOS, null);
+            case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, true), OPERATOR_NANOS, null);
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -57,6 +58,7 @@ final class Applier {
     private final AtomicBoolean upkeepQueued = new AtomicBoolean();
 
     private volatile Progress progress;
+    private volatile Map<String, Object> status = Map.of();
     private volatile boolean closing;
     private boolean closed;
     private boolean failed;
@@ -65,6 +67,10 @@ final class Applier {
         this.priority = priority;
         this.state = state;
         progress = progressOf(state, true);
+    }
+
+    Map<String, Object> status() {
+        return status;
     }
 
     Progress progress() {
@@ -129,6 +135,7 @@ final class Applier {
             execute(() -> {
                 upkeepQueued.set(false);
                 progress = progressOf(state, state.maintain());
+                status = state.status();
             });
         }
     }

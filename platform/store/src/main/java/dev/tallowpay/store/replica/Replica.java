@@ -214,7 +214,9 @@ public final class Replica implements Role {
 
     @Override
     public Map<String, Object> status() {
-        return currentStatus().toMap();
+        Map<String, Object> facts = currentStatus().toMap();
+        facts.putAll(applier.status());
+        return facts;
     }
 
     private ReplicaStatus currentStatus() {

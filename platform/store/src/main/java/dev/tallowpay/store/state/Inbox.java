@@ -8,32 +8,23 @@ import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
 import dev.tallowpay.store.api.Send;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * The receiving half of settlement. A send is made only if it is the very next of its stream, so
- * parcels may be repeated, overlap or come out of order.
+ * The receiving half of settlement. A parcel begins with the first send that its source has no receipt for, and a send
+ * is made only if it is new here. So parcels may be repeated, overlap or come out of order.
  */
 final class Inbox {
     private final ShardId shard;
     private final RequestChecks checks;
     private final Mutations mutations;
-    private final long[] deliveredThrough;
+    private final Links links;
 
-    Inbox(ShardId shard, RequestChecks checks, Mutations mutations, List<Long> stored) {
+    Inbox(ShardId shard, RequestChecks checks, Mutations mutations, Links links) {
         this.shard = shard;
         this.checks = checks;
         this.mutations = mutations;
-        this.deliveredThrough = new long[shard.shards()];
-        for (int source = 0; source < stored.size(); source++) {
-            deliveredThrough[source] = stored.get(source);
-        }
-    }
-
-    /** By source shard. */
-    List<Long> deliveredThrough() {
-        return Arrays.stream(deliveredThrough).boxed().toList();
+        this.links = links;
     }
 
     Receipts deliver(Deliver deliver) {
@@ -41,22 +32,35 @@ final class Inbox {
                 deliver.getParcelsList().stream().map(this::open).toList();
         Receipts.Builder receipts = Receipts.newBuilder();
         for (int i = 0; i < opened.size(); i++) {
-            Parcel parcel = deliver.getParcels(i);
-            int source = parcel.getSource();
-            long sequence = parcel.getFirstSequence();
-            for (Send send : opened.get(i)) {
-                if (sequence == deliveredThrough[source] + 1) {
-                    mutations.make(send);
-                    deliveredThrough[source] = sequence;
-                }
-                sequence++;
-            }
-            receipts.addReceipts(Receipt.newBuilder()
-                    .setSource(source)
-                    .setDestination(shard.number())
-                    .setThroughSequence(deliveredThrough[source]));
+            receipts.addReceipts(take(deliver.getParcels(i), opened.get(i)));
         }
         return receipts.build();
+    }
+
+    private Receipt.Builder take(Parcel parcel, List<Send> sends) {
+        Link link = links.with(parcel.getSource());
+        Lineage received = link.received();
+        // A gap that a recollection vouches for is this shard's loss. It is reported, and later sends still settle.
+        boolean vouched = parcel.hasRecollection();
+        if (vouched) {
+            links.compare(parcel.getSource(), parcel.getRecollection());
+        }
+        long epoch = parcel.getRecollection().getAcknowledged().getEpoch();
+        long sequence = parcel.getFirstSequence() - 1;
+        for (Send send : sends) {
+            sequence++;
+            if (vouched ? !received.has(send.getEpoch(), sequence) : sequence == received.sequence() + 1) {
+                mutations.make(send);
+                link.receive(send.getEpoch(), sequence, epoch);
+            }
+            epoch = send.getEpoch();
+        }
+        return Receipt.newBuilder()
+                .setSource(parcel.getSource())
+                .setDestination(shard.number())
+                .setEpoch(vouched ? epoch : received.epoch())
+                .setThroughSequence(vouched ? sequence : received.sequence())
+                .setRecollection(link.recollection());
     }
 
     private List<Send> open(Parcel parcel) {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Pull;
 import dev.tallowpay.store.api.Pulled;
@@ -11,7 +12,6 @@ import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The sending half of settlement: one ordered stream for each destination shard. */
 final class Outbox {
@@ -27,6 +27,7 @@ final class Outbox {
     private static final long RANK_MEMORY_MILLIS = 1000;
 
     private final ShardId shard;
+    private final Links links;
     private final List<OutboxStream> streams;
 
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
@@ -37,11 +38,10 @@ final class Outbox {
 
     private long bestRankSeenMillis;
 
-    Outbox(ShardId shard, ShardFeeds feeds) {
+    Outbox(ShardId shard, List<Feed> feeds, Links links) {
         this.shard = shard;
-        this.streams = IntStream.range(0, shard.shards())
-                .mapToObj(destination -> new OutboxStream(feeds.open(StorageKeys.outbox(destination))))
-                .toList();
+        this.links = links;
+        this.streams = feeds.stream().map(OutboxStream::new).toList();
     }
 
     boolean isFull(int destination) {
@@ -49,7 +49,9 @@ final class Outbox {
     }
 
     void add(int destination, Send send, long nowMillis) {
-        streams.get(destination).add(send, nowMillis);
+        OutboxStream stream = streams.get(destination);
+        long epoch = links.with(destination).send(stream.lastSequence() + 1, send.getEpoch(), links.term());
+        stream.add(send.toBuilder().setEpoch(epoch).setLogTimeMillis(nowMillis).build());
     }
 
     Pulled pull(Pull pull, long nowMillis) {
@@ -66,26 +68,31 @@ final class Outbox {
             int destination = turn;
             turn = (turn + 1) % streams.size();
             OutboxStream stream = streams.get(destination);
-            if (stream.backlog() > 0
-                    && !stream.isLeased(nowMillis)
-                    && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis
-                    && !pull.getSkipDestinationsList().contains(destination)) {
+            if (stream.isLeased(nowMillis) || pull.getSkipDestinationsList().contains(destination)) {
+                continue;
+            }
+            if (stream.backlog() > 0 && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis) {
                 List<ByteString> sends = stream.oldest(pages);
                 // A backup's lease would stop the first relay, whenever that is merely slow.
                 if (!pulled.getOutranked()) {
                     stream.lease(sends.size(), nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis()));
                 }
-                Parcel parcel = Parcel.newBuilder()
-                        .setSource(shard.number())
-                        .setDestination(destination)
-                        .setFirstSequence(stream.acknowledgedThrough() + 1)
-                        .addAllSends(sends)
-                        .build();
+                Parcel parcel = parcelFor(destination).addAllSends(sends).build();
                 bytes += parcel.getSerializedSize();
                 pulled.addParcels(parcel);
+            } else if (!pulled.getOutranked() && links.needsComparing(destination)) {
+                pulled.addComparisons(parcelFor(destination));
             }
         }
         return pulled.addAllBacklogs(backlogs(nowMillis)).build();
+    }
+
+    private Parcel.Builder parcelFor(int destination) {
+        return Parcel.newBuilder()
+                .setSource(shard.number())
+                .setDestination(destination)
+                .setFirstSequence(streams.get(destination).acknowledgedThrough() + 1)
+                .setRecollection(links.with(destination).recollection());
     }
 
     void acknowledge(Receipts receipts) {
@@ -95,12 +102,24 @@ final class Outbox {
                     && Long.compareUnsigned(
                                     receipt.getThroughSequence(),
                                     streams.get(receipt.getDestination()).lastSequence())
-                            <= 0;
+                            <= 0
+                    && links.with(receipt.getDestination()).sent().has(markOf(receipt));
             InvalidRequest.unless(wasSent, "a receipt is for sends that this shard never made");
         }
         for (Receipt receipt : receipts.getReceiptsList()) {
             streams.get(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
+            links.with(receipt.getDestination()).acknowledge(markOf(receipt));
+            if (receipt.hasRecollection()) {
+                links.compare(receipt.getDestination(), receipt.getRecollection());
+            }
         }
+    }
+
+    private static Mark markOf(Receipt receipt) {
+        return Mark.newBuilder()
+                .setEpoch(receipt.getEpoch())
+                .setSequence(receipt.getThroughSequence())
+                .build();
     }
 
     /** Of the streams that are not empty. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -90,7 +91,13 @@ public final class RocksStateMachine implements StateMachine {
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
         metrics.update(opened.database().sizeBytes(), opened.shard().backlogs(logTimeMillis), hasRoom);
+        metrics.update(opened.shard().agreement());
         return hasRoom;
+    }
+
+    @Override
+    public Map<String, Object> status() {
+        return opened().shard().agreement().toMap();
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A shard's contents, and the way from each kind of request to the part that handles it. */
 final class Shard {
@@ -20,6 +21,7 @@ final class Shard {
     private final KeyHashes keyHashes;
     private final OnceKeys keys;
     private final PublishedChanges published;
+    private final Links links;
     private final Outbox outbox;
     private final Inbox inbox;
     private final Transactions transactions;
@@ -40,10 +42,14 @@ final class Shard {
         this.keyHashes = keyHashes;
         this.keys = new OnceKeys(table, keyFilter, keyHashes, feeds, metrics);
         this.published = new PublishedChanges(feeds);
-        this.outbox = new Outbox(id, feeds);
+        List<Feed> outgoing = IntStream.range(0, id.shards())
+                .mapToObj(destination -> feeds.open(StorageKeys.outbox(destination)))
+                .toList();
+        this.links = new Links(id, table, outgoing, stored);
+        this.outbox = new Outbox(id, outgoing, links);
         Mutations mutations = new Mutations(owners, published);
-        this.inbox = new Inbox(id, checks, mutations, stored.getDeliveredThroughList());
-        this.transactions = new Transactions(id, owners, keys, mutations, outbox);
+        this.inbox = new Inbox(id, checks, mutations, links);
+        this.transactions = new Transactions(id, owners, keys, mutations, outbox, links);
     }
 
     long appliedIndex() {
@@ -66,6 +72,7 @@ final class Shard {
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
         owners.saveIfMany();
         keyHashes.takeSupplied();
+        links.beginEntry(term);
         transactions.beginEntry();
         keys.forgetDue(logTimeMillis);
     }
@@ -83,10 +90,11 @@ final class Shard {
                 case CLOSE_KEY -> {
                     KeyRef key = request.getCloseKey();
                     checks.checkLocal(key.getOwner());
-                    response.setDecision(keys.close(owners.forWriting(key.getOwner()), key));
+                    response.setDecision(transactions.close(key));
                 }
                 case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver()));
                 case ACKNOWLEDGE -> outbox.acknowledge(request.getAcknowledge());
+                case ACCEPT_LOSS -> links.acceptLoss();
                 default -> throw new InvalidRequest("not a write");
             }
         } catch (InvalidRequest e) {
@@ -119,6 +127,10 @@ final class Shard {
         return response.build();
     }
 
+    Agreement agreement() {
+        return links.agreement();
+    }
+
     List<Backlog> backlogs(long logTimeMillis) {
         return outbox.backlogs(logTimeMillis);
     }
@@ -127,8 +139,9 @@ final class Shard {
     void save() {
         owners.save();
         feeds.save();
+        links.save();
         keyHashes.save(record);
-        record.clearDeliveredThrough().addAllDeliveredThrough(inbox.deliveredThrough());
+        record.clearDeliveredThrough().addAllDeliveredThrough(links.deliveredThrough());
         table.put(StorageKeys.SHARD, record.build().toByteArray());
     }
 

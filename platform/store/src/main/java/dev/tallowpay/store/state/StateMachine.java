@@ -4,6 +4,7 @@ import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -16,7 +17,11 @@ import java.util.function.BooleanSupplier;
 public interface StateMachine extends AutoCloseable {
     /** Whether the request must go through the log. It looks only at the first byte. */
     static boolean isWrite(byte[] request) {
-        return request.length > 0 && (request[0] & 0xFF) >>> 3 <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER;
+        if (request.length == 0) {
+            return false;
+        }
+        int field = (request[0] & 0xFF) >>> 3;
+        return field <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER || field == StoreRequest.ACCEPT_LOSS_FIELD_NUMBER;
     }
 
     /**
@@ -43,6 +48,9 @@ public interface StateMachine extends AutoCloseable {
      *     and proposing entries, and it turns true again by itself once the disk has recovered
      */
     boolean maintain();
+
+    /** Facts for an operator. */
+    Map<String, Object> status();
 
     long appliedIndex();
 

@@ -12,6 +12,7 @@ final class StateMetrics {
     private final Gauge lag;
     private final Gauge disk;
     private final Gauge blocked;
+    private final Gauge historyLost;
     private final Counter vainSearches;
 
     StateMetrics(PrometheusRegistry registry) {
@@ -19,6 +20,8 @@ final class StateMetrics {
         lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send");
         disk = gauge(registry, "state_disk_bytes", "Size of the database's table files");
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
+        historyLost =
+                gauge(registry, "history_lost", "1 while this shard lacks payments that another has settled with it");
         vainSearches = Counter.builder()
                 .name("tallowpay_store_vain_key_searches")
                 .help("Searches for a new key that the filters could not rule out")
@@ -28,6 +31,10 @@ final class StateMetrics {
 
     void searchedInVain() {
         vainSearches.inc();
+    }
+
+    void update(Agreement agreement) {
+        historyLost.set(agreement.witnesses().isEmpty() ? 0 : 1);
     }
 
     void update(long diskBytes, List<Backlog> backlogs, boolean hasRoom) {

@@ -49,6 +49,18 @@ final class StorageKeys {
         return ofShard('o', destination);
     }
 
+    static byte[] link(int other) {
+        return ofShard('l', other);
+    }
+
+    static byte[] sentEpochs(int destination) {
+        return ofShard('e', destination);
+    }
+
+    static byte[] receivedEpochs(int source) {
+        return ofShard('r', source);
+    }
+
     /** The key of an owner's head, from which its other keys are made. */
     static byte[] owner(String owner) {
         byte[] name = owner.getBytes(UTF_8);

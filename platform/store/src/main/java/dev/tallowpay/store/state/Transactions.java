@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.Transaction;
 
@@ -9,6 +10,9 @@ import dev.tallowpay.store.api.Transaction;
 final class Transactions {
     private static final Decision BACKLOGGED =
             Decision.newBuilder().setState(Decision.State.BACKLOGGED).build();
+
+    private static final Decision HISTORY_LOST =
+            Decision.newBuilder().setState(Decision.State.HISTORY_LOST).build();
 
     /** A short command can ask for long reads, and an entry that filled the heap would do so at every restart. */
     private static final int FOUND_BYTES_PER_ENTRY = 1 << 20;
@@ -18,9 +22,11 @@ final class Transactions {
     private final OnceKeys keys;
     private final Mutations mutations;
     private final Outbox outbox;
+    private final Links links;
     private int foundBytes;
 
-    Transactions(ShardId shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox) {
+    Transactions(ShardId shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox, Links links) {
+        this.links = links;
         this.shard = shard;
         this.owners = owners;
         this.keys = keys;
@@ -38,6 +44,9 @@ final class Transactions {
         if (replay != null) {
             return replay.getFoundCount() > 0 && entryIsFull() ? BACKLOGGED : counted(replay);
         }
+        if (links.lostHistory()) {
+            return HISTORY_LOST;
+        }
         for (Branch branch : transaction.getBranchesList()) {
             if (Reads.allHold(owner, branch.getConditionsList())) {
                 return branch.getReadsCount() > 0 && entryIsFull()
@@ -46,6 +55,12 @@ final class Transactions {
             }
         }
         return Decision.getDefaultInstance();
+    }
+
+    Decision close(KeyRef key) {
+        Owner owner = owners.forWriting(key.getOwner());
+        boolean open = links.lostHistory() && keys.lookUp(owner, key.getKey()).getState() == Decision.State.OPEN;
+        return open ? HISTORY_LOST : keys.close(owner, key);
     }
 
     private boolean entryIsFull() {
@@ -61,7 +76,12 @@ final class Transactions {
 
     private Decision take(Branch branch, Transaction transaction, Owner owner, long nowMillis) {
         for (Send send : branch.getSendsList()) {
-            if (outbox.isFull(shard.shardOf(send.getOwner()))) {
+            int destination = shard.shardOf(send.getOwner());
+            // Its data may yet be replaced by a better copy, and the send with it.
+            if (links.with(destination).otherLostHistory()) {
+                return HISTORY_LOST;
+            }
+            if (outbox.isFull(destination)) {
                 return BACKLOGGED;
             }
         }

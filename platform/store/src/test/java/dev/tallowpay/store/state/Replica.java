@@ -28,6 +28,7 @@ final class Replica implements AutoCloseable {
     private PrometheusRegistry metrics = new PrometheusRegistry();
     private StateMachine state;
     private long nowMillis;
+    private long term = 1;
 
     Replica(Path folder, int shard, int shards) throws IOException {
         this(folder, shard, shards, ROOMY);
@@ -45,13 +46,18 @@ final class Replica implements AutoCloseable {
         return state;
     }
 
+    void beginTerm() {
+        term = state.appliedTerm() + 1;
+        applyEntry(List.of());
+    }
+
     void pass(long millis) {
         nowMillis += millis;
     }
 
     List<StoreResponse> applyEntry(List<StoreRequest> commands) {
         List<byte[]> entry = commands.stream().map(StoreRequest::toByteArray).toList();
-        return state.apply(state.appliedIndex() + 1, 1, nowMillis, entry, true).stream()
+        return state.apply(state.appliedIndex() + 1, term, nowMillis, entry, true).stream()
                 .map(Replica::response)
                 .toList();
     }

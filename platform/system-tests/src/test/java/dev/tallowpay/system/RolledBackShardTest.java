@@ -1,0 +1,137 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.system.TestCluster.Answer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole store groups that come back with older data, on real processes. */
+class RolledBackShardTest {
+    private static final String SHOPPER = "shopper:ann";
+    private static final String MERCHANT = "merchant:m2";
+    private static final String CHECKOUT = """
+            {"merchant": "m2", "items": [{"sku": "tea", "quantity": 1}], "expected_total": 1}""";
+    private static final int PAYERS = new Placement(2).shardOf(SHOPPER);
+    private static final int PAYEES = new Placement(2).shardOf(MERCHANT);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void groupsThatDisagreeSaySoAndTakeNoWriteThatCannotSettle() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "small")) {
+            Cluster control = cluster.control();
+            cluster.write(MERCHANT, "PUT /v1/products/tea", "price", "{\"price\": 1}");
+            for (String copy : List.of("old", "new")) {
+                for (int i = 0; i < 3; i++) {
+                    assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", copy + i, CHECKOUT)
+                                    .status())
+                            .isEqualTo(201);
+                }
+                awaitCredits(cluster, copy.equals("old") ? 3 : 6);
+                await(() -> control.status(control.slots(Tier.LEDGER)).stream()
+                        .allMatch(ledger ->
+                                ledger.facts().path("settlement_backlog").asLong() == 0));
+                control.down();
+                for (Slot store : control.slots(Tier.STORE)) {
+                    Folders.copy(control.dataDir(store), dir.resolve(copy + store.name()));
+                }
+                control.up();
+            }
+
+            restore(control, PAYEES, "old");
+            assertFoundOut(cluster, PAYEES);
+
+            restore(control, PAYEES, "new");
+            await(() -> tryToPay(cluster).status() == 201);
+            awaitCredits(cluster, 7);
+
+            paymentsMadeBeforeThePayersHearOfTheirRollbackSettle(cluster);
+        }
+    }
+
+    /** They reuse sequence numbers that the payees have seen, and go past them. */
+    private void paymentsMadeBeforeThePayersHearOfTheirRollbackSettle(TestCluster cluster) throws IOException {
+        Cluster control = cluster.control();
+        String operator = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> "operator:" + n)
+                .filter(name -> new Placement(2).shardOf(name) == PAYERS)
+                .findFirst()
+                .orElseThrow();
+        String payee = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(Integer::toString)
+                .filter(id -> new Placement(2).shardOf("shopper:" + id) == PAYEES)
+                .findFirst()
+                .orElseThrow();
+        long before = cluster.balance("shopper:" + payee);
+        control.stop(replicas(control, PAYEES));
+        restore(control, PAYERS, "old");
+        for (int i = 0; i < 10; i++) {
+            String topUp = "{\"shopper\": \"%s\", \"amount\": 1}".formatted(payee);
+            assertThat(cluster.write(operator, "POST /v1/top-ups", "t" + i, topUp)
+                            .status())
+                    .isEqualTo(201);
+        }
+
+        assertFoundOut(cluster, PAYERS);
+        await(() -> cluster.balance("shopper:" + payee) == before + 10);
+    }
+
+    private static void assertFoundOut(TestCluster cluster, int group) {
+        assertThatThrownBy(cluster.control()::up).hasMessageContaining("Store group " + group + " has lost history");
+        assertThat(cluster.control()
+                        .status(List.of(cluster.leader(group)))
+                        .getFirst()
+                        .facts()
+                        .has("history_lost"))
+                .isTrue();
+        await(() -> {
+            Answer answer = tryToPay(cluster);
+            assertThat(answer.outcome()).isNotEqualTo("applied");
+            return answer.outcome().equals("refused")
+                    && answer.body().toString().contains("history_lost");
+        });
+    }
+
+    private static Answer tryToPay(TestCluster cluster) {
+        return cluster.attempt(
+                cluster.gateway(0), SHOPPER, "POST /v1/checkouts", "k" + cluster.balance(SHOPPER), CHECKOUT);
+    }
+
+    private void restore(Cluster control, int group, String copy) throws IOException {
+        control.stop(replicas(control, group));
+        for (Slot store : replicas(control, group)) {
+            Folders.delete(control.dataDir(store));
+            Folders.copy(dir.resolve(copy + store.name()), control.dataDir(store));
+        }
+        control.start(replicas(control, group));
+    }
+
+    private static List<Slot> replicas(Cluster control, int group) {
+        return control.slots(Tier.STORE).stream()
+                .filter(slot -> slot.group() == group)
+                .toList();
+    }
+
+    private static void awaitCredits(TestCluster cluster, long balance) {
+        await(() -> cluster.balance(MERCHANT) == balance);
+    }
+
+    private static void await(BooleanSupplier condition) {
+        Eventually.get(
+                "the next step", () -> Optional.of(condition.getAsBoolean()).filter(holds -> holds));
+    }
+}

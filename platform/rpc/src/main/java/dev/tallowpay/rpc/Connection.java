@@ -10,13 +10,14 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Frames over one socket. All that a turn writes to it is gathered in one buffer and sent together. */
 abstract class Connection extends ByteToMessageDecoder {
     private static final System.Logger LOG = System.getLogger(Connection.class.getName());
     private static final int MAX_STRANGER_FRAME_BYTES = 128;
-    private static final int MAX_FRAME_BYTES = Messenger.MAX_BYTES + 128;
+    static final int MAX_FRAME_BYTES = Messenger.MAX_BYTES + 128;
     private static final WriteBufferWaterMark BACKLOG =
             new WriteBufferWaterMark(Messenger.MAX_BYTES / 2, Messenger.MAX_BYTES);
 
@@ -24,6 +25,7 @@ abstract class Connection extends ByteToMessageDecoder {
     private final Channel channel;
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf gathered;
+    private Handshake.@Nullable Proofs proofs;
     private boolean trusted;
 
     Connection(TurnLoop loop, Channel channel) {
@@ -42,8 +44,40 @@ abstract class Connection extends ByteToMessageDecoder {
         channel.pipeline().addLast(this);
     }
 
+    final void prove(Handshake.Proofs exchange) {
+        proofs = exchange;
+        send(exchange.ours());
+    }
+
+    /** Trusts the peer if its proof is good, and otherwise closes the connection. */
+    final boolean verify(Frame.Proof proof) {
+        return verify(Objects.requireNonNull(proofs), proof);
+    }
+
+    final boolean verify(Handshake.Proofs exchange, Frame.Proof proof) {
+        if (!exchange.accept(proof)) {
+            rejectStranger();
+            return false;
+        }
+        trust();
+        return true;
+    }
+
     final void trust() {
         trusted = true;
+    }
+
+    /** Proves the keys that are held now, and drops a peer that has proved none of them. */
+    final void keysChanged() {
+        if (proofs != null && trusted && !proofs.shareAKey()) {
+            rejectStranger();
+        } else if (proofs != null) {
+            send(proofs.ours());
+        }
+    }
+
+    private void rejectStranger() {
+        reject("it is another node than expected, or has another link key or topology");
     }
 
     final boolean trusted() {
@@ -62,9 +96,7 @@ abstract class Connection extends ByteToMessageDecoder {
             gathered = out;
             loop.atEndOfTurn(flush);
         }
-        int start = out.writerIndex();
-        frame.writeTo(out.writeInt(0));
-        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+        frame.writeWithLength(out);
     }
 
     final void close() {

@@ -1,7 +1,10 @@
 package dev.tallowpay.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,6 +15,12 @@ import java.util.concurrent.TimeUnit;
  */
 sealed interface Frame {
     void writeTo(ByteBuf out);
+
+    default void writeWithLength(ByteBuf out) {
+        int start = out.writerIndex();
+        writeTo(out.writeInt(0));
+        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+    }
 
     /** Reads one whole frame, without its length. Throws if it is malformed. */
     static Frame readFrom(ByteBuf in) {
@@ -25,6 +34,8 @@ sealed interface Frame {
             case Request.TYPE -> Request.read(in);
             case Response.TYPE -> Response.read(in);
             case Message.TYPE -> new Message(rest(in));
+            case Command.TYPE -> new Command(List.of(new String(rest(in), UTF_8).split("\n", -1)));
+            case Result.TYPE -> new Result(in.readBoolean(), rest(in));
             default -> throw new IllegalArgumentException("unknown frame type " + type);
         };
     }
@@ -46,12 +57,12 @@ sealed interface Frame {
         }
     }
 
-    record Proof(byte[] nonce, byte[] signature) implements Frame {
+    record Proof(byte[] nonce, byte[] signatures) implements Frame {
         static final byte TYPE = 2;
 
         @Override
         public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeBytes(nonce).writeBytes(signature);
+            out.writeByte(TYPE).writeBytes(nonce).writeBytes(signatures);
         }
     }
 
@@ -166,6 +177,26 @@ sealed interface Frame {
         @Override
         public void writeTo(ByteBuf out) {
             out.writeByte(TYPE).writeBytes(body);
+        }
+    }
+
+    /** For the node's {@link Console}. */
+    record Command(List<String> words) implements Frame {
+        static final byte TYPE = 9;
+
+        @Override
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeCharSequence(String.join("\n", words), UTF_8);
+        }
+    }
+
+    /** The answer to a command, or why it was not done. */
+    record Result(boolean done, byte[] body) implements Frame {
+        static final byte TYPE = 10;
+
+        @Override
+        public void writeTo(ByteBuf out) {
+            out.writeByte(TYPE).writeBoolean(done).writeBytes(body);
         }
     }
 }

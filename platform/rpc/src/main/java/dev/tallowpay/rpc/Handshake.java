@@ -1,18 +1,26 @@
 package dev.tallowpay.rpc;
 
 import dev.tallowpay.overload.Hmac;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Mac;
 
 /**
- * Mutual proof of the cluster's secret: hello with a nonce, the callee's proof with a second nonce,
- * the caller's proof. Both names are signed, so a proof is worthless on any other connection.
+ * Mutual proof of a link key: hello with a nonce, the callee's proof with a second nonce, the caller's proof. Both names
+ * are signed, so a proof is worthless on any other connection. It has a signature for each key that its sender holds.
  */
 final class Handshake {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
     static final int NONCE_BYTES = 16;
+
+    /** The index in the hello of an operator's command. It is not held to the terms, so it can ask what they are. */
+    static final int OPERATOR = -1;
+
+    private static final int SIGNATURE_BYTES = 32;
 
     /** The two ends of a connection. */
     enum Side {
@@ -21,10 +29,16 @@ final class Handshake {
     }
 
     private final SecureRandom random = new SecureRandom();
-    private final Mac mac;
+    private final String terms;
+    private List<Mac> keys = List.of();
 
-    Handshake(byte[] secret) {
-        mac = Hmac.sha256(secret);
+    Handshake(Credentials credentials) {
+        terms = credentials.terms();
+        hold(credentials.keys());
+    }
+
+    void hold(List<byte[]> held) {
+        keys = held.stream().map(Hmac::sha256).toList();
     }
 
     byte[] nonce() {
@@ -33,15 +47,57 @@ final class Handshake {
         return nonce;
     }
 
-    byte[] sign(Side signer, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
-        String names = String.join(
-                " ", signer.name(), hello.tier().label(), Integer.toString(hello.index()), callee.name(), "");
-        mac.update(names.getBytes(StandardCharsets.UTF_8));
-        mac.update(hello.nonce());
-        return mac.doFinal(calleeNonce);
-    }
+    /** The proofs of one connection. They are given again when the keys change, so a link outlives its first key. */
+    final class Proofs {
+        private final Side own;
+        private final Frame.Hello hello;
+        private final Peer callee;
+        private final byte[] calleeNonce;
+        private byte[] theirs = {};
 
-    boolean verify(byte[] signature, Side signer, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
-        return MessageDigest.isEqual(signature, sign(signer, hello, callee, calleeNonce));
+        Proofs(Side own, Frame.Hello hello, Peer callee, byte[] calleeNonce) {
+            this.own = own;
+            this.hello = hello;
+            this.callee = callee;
+            this.calleeNonce = calleeNonce;
+        }
+
+        Frame.Proof ours() {
+            ByteBuffer signatures = ByteBuffer.allocate(keys.size() * SIGNATURE_BYTES);
+            keys.forEach(key -> signatures.put(sign(key, own)));
+            return new Frame.Proof(calleeNonce, signatures.array());
+        }
+
+        boolean accept(Frame.Proof proof) {
+            theirs = proof.signatures();
+            return shareAKey();
+        }
+
+        /** Whether the other end's latest proof is good for a key that is held now. */
+        boolean shareAKey() {
+            for (Mac key : keys) {
+                byte[] expected = sign(key, own == Side.CALLER ? Side.CALLEE : Side.CALLER);
+                for (int at = 0; at + SIGNATURE_BYTES <= theirs.length; at += SIGNATURE_BYTES) {
+                    if (MessageDigest.isEqual(expected, Arrays.copyOfRange(theirs, at, at + SIGNATURE_BYTES))) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+
+        private byte[] sign(Mac key, Side signer) {
+            String names = String.join(
+                    " ",
+                    signer.name(),
+                    hello.tier().label(),
+                    Integer.toString(hello.index()),
+                    callee.name(),
+                    hello.index() == OPERATOR ? "" : terms,
+                    "");
+            key.update(names.getBytes(StandardCharsets.UTF_8));
+            key.update(hello.nonce());
+            return key.doFinal(calleeNonce);
+        }
     }
 }

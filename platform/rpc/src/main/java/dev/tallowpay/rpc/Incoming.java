@@ -1,9 +1,13 @@
 package dev.tallowpay.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that a peer opened to this node. */
@@ -12,7 +16,6 @@ final class Incoming extends Connection {
     private final RpcSettings settings;
     private final Handshake handshake;
     private final Listener listener;
-    private final byte[] nonce;
     private Frame.@Nullable Hello hello;
     private @Nullable Peer caller;
     private long heardAt;
@@ -23,7 +26,6 @@ final class Incoming extends Connection {
         this.settings = settings;
         this.handshake = handshake;
         this.listener = listener;
-        this.nonce = handshake.nonce();
         this.heardAt = loop.nanos();
     }
 
@@ -39,7 +41,8 @@ final class Incoming extends Connection {
             case Frame.Message message when caller != null -> listener.deliver(caller, message.body());
             case Frame.Ping ping when trusted() -> send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing()));
             case Frame.Hello first when hello == null -> challenge(first);
-            case Frame.Proof proof when hello != null && !trusted() -> verify(hello, proof);
+            case Frame.Proof proof when hello != null -> admit(hello, proof);
+            case Frame.Command command when trusted() && caller == null -> obey(command);
             default -> reject("unexpected frame");
         }
     }
@@ -50,19 +53,30 @@ final class Incoming extends Connection {
             return;
         }
         hello = first;
-        send(new Frame.Proof(nonce, handshake.sign(Handshake.Side.CALLEE, first, settings.self(), nonce)));
+        prove(handshake.new Proofs(Handshake.Side.CALLEE, first, settings.self(), handshake.nonce()));
     }
 
-    private void verify(Frame.Hello claimed, Frame.Proof proof) {
+    private void admit(Frame.Hello claimed, Frame.Proof proof) {
         List<Peer> tier = settings.roster().tier(claimed.tier());
-        if (claimed.index() < 0
-                || claimed.index() >= tier.size()
-                || !handshake.verify(proof.signature(), Handshake.Side.CALLER, claimed, settings.self(), nonce)) {
+        if (claimed.index() < Handshake.OPERATOR || claimed.index() >= tier.size()) {
             reject("it is no node of this cluster");
-            return;
+        } else if (verify(proof) && claimed.index() != Handshake.OPERATOR) {
+            caller = tier.get(claimed.index());
         }
-        caller = tier.get(claimed.index());
-        trust();
+    }
+
+    private void obey(Frame.Command command) {
+        // Through a future, so that a malformed command fails itself and not the node.
+        var _ = CompletableFuture.completedFuture(command.words())
+                .thenCompose(listener.console()::answer)
+                .thenApply(body -> new Frame.Result(true, body))
+                .exceptionally(Incoming::failed)
+                .thenAcceptAsync(this::send, loop);
+    }
+
+    private static Frame.Result failed(Throwable wrapped) {
+        Throwable failure = Objects.requireNonNullElse(wrapped.getCause(), wrapped);
+        return new Frame.Result(false, String.valueOf(failure.getMessage()).getBytes(UTF_8));
     }
 
     private void onRequest(Frame.Request request, long receivedAt) {

@@ -3,8 +3,10 @@ package dev.tallowpay.rpc;
 import io.netty.channel.ChannelException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,10 @@ final class Link {
                 >= (current == null && now - missedAt > SLOW_REDIAL_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
             dial(now);
         }
+    }
+
+    void keysChanged() {
+        Stream.of(current, dialling).filter(Objects::nonNull).toList().forEach(Connection::keysChanged);
     }
 
     void established(Outgoing connection) {

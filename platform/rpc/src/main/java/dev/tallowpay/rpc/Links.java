@@ -58,6 +58,10 @@ final class Links {
         return liveCalls < COLD_CALLS;
     }
 
+    void keysChanged() {
+        List.copyOf(byPeer.values()).forEach(Link::keysChanged);
+    }
+
     void rollCall() {
         byPeer.values().forEach(Link::watch);
     }

@@ -26,6 +26,7 @@ final class Listener {
     private final Set<Incoming> connections = new HashSet<>();
     private Service handler = (call, done) -> done.accept(new Reply.Refused(Cause.UNAVAILABLE));
     private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
+    private Console console = Console.NONE;
     private Standing standing = Standing.STANDBY;
 
     Listener(TurnLoop loop, RpcSettings settings, Handshake handshake) {
@@ -56,6 +57,18 @@ final class Listener {
 
     void serve(Service next) {
         handler = next;
+    }
+
+    Console console() {
+        return console;
+    }
+
+    void onCommand(Console next) {
+        console = next;
+    }
+
+    void keysChanged() {
+        List.copyOf(connections).forEach(Connection::keysChanged);
     }
 
     void onMessage(BiConsumer<Peer, byte[]> next) {

@@ -135,6 +135,7 @@ final class Outgoing extends Connection {
         heartbeat.heard(now);
         switch (frame) {
             case Frame.Proof proof when !trusted() -> answerChallenge(proof, now);
+            case Frame.Proof renewed -> verify(renewed);
             case Frame.Pong pong when trusted() -> onPong(pong, now);
             case Frame.Notice notice when trusted() -> onNotice(notice.standing(), now);
             case Frame.Response response when peerClock != null -> onResponse(response, now);
@@ -150,13 +151,11 @@ final class Outgoing extends Connection {
     }
 
     private void answerChallenge(Frame.Proof proof, long now) {
-        if (!handshake.verify(proof.signature(), Handshake.Side.CALLEE, hello, link.peer(), proof.nonce())) {
-            reject("it is not " + link.peer().name() + " of this cluster");
-            return;
+        Handshake.Proofs proofs = handshake.new Proofs(Handshake.Side.CALLER, hello, link.peer(), proof.nonce());
+        if (verify(proofs, proof)) {
+            prove(proofs);
+            ping(now);
         }
-        trust();
-        send(new Frame.Proof(proof.nonce(), handshake.sign(Handshake.Side.CALLER, hello, link.peer(), proof.nonce())));
-        ping(now);
     }
 
     private void ping(long now) {

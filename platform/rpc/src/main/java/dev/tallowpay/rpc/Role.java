@@ -10,6 +10,11 @@ public interface Role {
     /** Facts for an operator: strings, numbers and booleans by name. */
     Map<String, Object> status();
 
+    /** The operator's commands that only this tier knows. */
+    default Console console() {
+        return Console.NONE;
+    }
+
     /** Stops taking work, finishes what it has, releases its files, and then runs {@code stopped}. */
     void stop(Runnable stopped);
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -12,6 +13,7 @@ public final class RpcNode implements Node, AutoCloseable {
     private final Policy policy;
     private final WorkObserver observer;
     private final TurnLoop loop;
+    private final Handshake handshake;
     private final Links links;
     private final Listener listener;
     private final PrometheusRegistry metrics = new PrometheusRegistry();
@@ -26,7 +28,7 @@ public final class RpcNode implements Node, AutoCloseable {
         this.address = settings.self().address();
         this.policy = policy;
         this.observer = observer;
-        var handshake = new Handshake(settings.secret());
+        handshake = new Handshake(settings.credentials());
         loop = new TurnLoop(settings.self().name(), settings.turnPause());
         links = new Links(loop, settings, handshake, observer);
         listener = new Listener(loop, settings, handshake);
@@ -61,6 +63,20 @@ public final class RpcNode implements Node, AutoCloseable {
                 Lane.of(roster(), self(), tier, shard).nearest().forEach(links::to);
             }
         });
+    }
+
+    /** Replaces the link keys. Links stay open unless their peer has proved none of these. From any thread. */
+    public void holdKeys(List<byte[]> keys) {
+        loop.execute(() -> {
+            handshake.hold(keys);
+            links.keysChanged();
+            listener.keysChanged();
+        });
+    }
+
+    /** From any thread. */
+    public void onCommand(Console console) {
+        loop.execute(() -> listener.onCommand(console));
     }
 
     @Override

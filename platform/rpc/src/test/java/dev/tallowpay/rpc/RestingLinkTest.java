@@ -84,7 +84,12 @@ class RestingLinkTest {
 
     private Outgoing dial(Link from) {
         dialled.add(new Outgoing(
-                loop, new EmbeddedChannel(), new Handshake(TestCluster.SECRET), PEER, from, WorkObserver.NONE));
+                loop,
+                new EmbeddedChannel(),
+                new Handshake(Credentials.of(TestCluster.SECRET)),
+                PEER,
+                from,
+                WorkObserver.NONE));
         return dialled.getLast();
     }
 

@@ -30,7 +30,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     RpcNode start(Tier tier, int index, byte[] secret, double retryShare) {
-        var settings = new RpcSettings(roster.tier(tier).get(index), roster, secret, null, retryShare, Duration.ZERO);
+        return start(tier, index, Credentials.of(secret), retryShare);
+    }
+
+    RpcNode start(Tier tier, int index, Credentials credentials, double retryShare) {
+        var settings =
+                new RpcSettings(roster.tier(tier).get(index), roster, credentials, null, retryShare, Duration.ZERO);
         RpcNode node = RpcNode.start(settings, new CoordinatedPolicy(), WorkObserver.NONE);
         nodes.add(node);
         return node;

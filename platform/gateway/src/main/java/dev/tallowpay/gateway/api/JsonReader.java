@@ -61,7 +61,7 @@ final class JsonReader {
 
     /** Jackson's own decoding takes overlong forms, which would give one name several spellings. */
     private static String textOf(byte[] bytes) throws BadRequest {
-        int start = bytes.length < 2 ? 0 : (bytes[0] & 0xff) << 8 | bytes[1] & 0xff;
+        int start = bytes.length < 2 ? 0 : (bytes[0] & 0xff) << 8 | (bytes[1] & 0xff);
         switch (start) {
             case 0x1f8b -> throw Problem.ENCODED_BODY.because("the body is gzipped; send the JSON itself");
             case 0xfffe, 0xfeff ->

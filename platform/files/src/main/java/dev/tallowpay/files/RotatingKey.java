@@ -1,0 +1,69 @@
+package dev.tallowpay.files;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * A secret's file, and the two beside it that exist during a rotation. A key moves from {@link #next} to {@link
+ * #current} to {@link #previous}, and is accepted in all three.
+ */
+public record RotatingKey(Path current) {
+    public static final int MIN_BYTES = 32;
+
+    private static final int FINGERPRINT_BYTES = 4;
+
+    public Path next() {
+        return Path.of(current + ".next");
+    }
+
+    public Path previous() {
+        return Path.of(current + ".previous");
+    }
+
+    /** The distinct keys. They are read in the order in which they move, so none is missed while it does. */
+    public List<byte[]> accepted() throws IOException {
+        List<byte[]> keys = new ArrayList<>();
+        for (Path file : List.of(next(), current, previous())) {
+            try {
+                byte[] key = read(file);
+                if (keys.stream().noneMatch(other -> Arrays.equals(key, other))) {
+                    keys.add(key);
+                }
+            } catch (NoSuchFileException absent) {
+                if (file.equals(current)) {
+                    throw new IOException(current + " is missing", absent);
+                }
+            }
+        }
+        return List.copyOf(keys);
+    }
+
+    /** Names a key without giving it away: the first 8 hex digits of its SHA-256. */
+    public static String fingerprint(byte[] key) {
+        return HexFormat.of().formatHex(sha256().digest(key), 0, FINGERPRINT_BYTES);
+    }
+
+    private static byte[] read(Path file) throws IOException {
+        byte[] key = Files.readAllBytes(file);
+        if (key.length < MIN_BYTES) {
+            throw new IOException("%s has %d bytes, and a key needs %d".formatted(file, key.length, MIN_BYTES));
+        }
+        return key;
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,6 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.Topology;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -22,8 +23,23 @@ final class ClusterDir {
         return Cluster.open(dir);
     }
 
+    /** For launching nodes beside any that are running. */
+    Cluster join(Optional<String> host) {
+        Cluster cluster = host.map(open()::onHost).orElseGet(this::open);
+        noteEdits(cluster);
+        new Conformity(cluster).requireSupport();
+        return cluster;
+    }
+
+    static void noteEdits(Cluster cluster) {
+        if (cluster.topologyEdited()) {
+            System.err.println("topology.yaml has been edited; that takes effect after 'down' and 'up'.");
+        }
+    }
+
     Topology topology(Optional<String> named) {
-        return named.map(Topology::load).orElseGet(() -> exists() ? open().topology() : Topology.load("small"));
+        return named.map(Topology::load)
+                .orElseGet(() -> exists() ? Cluster.wantedTopology(dir) : Topology.load("small"));
     }
 
     Cluster init(Topology topology) {

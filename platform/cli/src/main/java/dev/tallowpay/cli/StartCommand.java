@@ -2,6 +2,7 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -19,7 +20,7 @@ final class StartCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.open();
+        Cluster cluster = dir.join(Optional.empty());
         cluster.start(nodes.stream().map(cluster::slot).toList());
     }
 }

@@ -1,6 +1,8 @@
 package dev.tallowpay.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.NodeStatus.State;
 import java.util.List;
@@ -20,7 +22,8 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        List<NodeStatus> nodes = dir.open().status();
+        Cluster cluster = dir.open();
+        List<NodeStatus> nodes = cluster.status();
         System.out.println(ROW.formatted("NODE", "STATE", "PID", "DETAILS"));
         for (NodeStatus node : nodes) {
             String state = node.state() == State.DOWN && node.slot().spare()
@@ -30,6 +33,10 @@ final class StatusCommand implements Runnable {
             System.out.println(ROW.formatted(node.slot().name(), state, pid, details(node.facts()))
                     .stripTrailing());
         }
+        ClusterDir.noteEdits(cluster);
+        new Conformity(cluster)
+                .differences()
+                .forEach(difference -> System.err.println("Unlike this folder, " + difference));
     }
 
     private static String details(JsonNode facts) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
@@ -36,6 +37,7 @@ final class UpCommand implements Runnable {
         Topology topology = dir.topology(topologyName);
         Cluster whole = dir.init(topology);
         Cluster cluster = host.map(whole::onHost).orElse(whole);
+        new Conformity(cluster).requireSupport();
         long began = System.nanoTime();
         long nodes = cluster.localSlots().stream().filter(slot -> !slot.spare()).count();
         System.err.println("Starting " + nodes + " nodes of topology " + topology.name() + "...");

@@ -46,6 +46,16 @@ public final class AdminClient {
                 .toList();
     }
 
+    /** One of these slots whose port some node answers on, whichever folder it runs from. */
+    static Optional<Slot> anyTaken(Collection<Slot> slots) {
+        return slots.stream()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE,
+                        slot -> Optional.of(slot).filter(_ -> facts(slot).has("pid"))))
+                .flatMap(Optional::stream)
+                .findAny();
+    }
+
     private static NodeStatus ask(Slot slot, OptionalLong pid) {
         if (pid.isEmpty()) {
             return new NodeStatus(slot, pid, State.DOWN, MissingNode.getInstance());

@@ -70,6 +70,7 @@ final class Certificates {
             if (topology.gatewayCertificate() == null) {
                 issue(folder, gateway, "gateway", names, KeyPurposeId.id_kp_serverAuth);
             }
+            CertificateChecks.requireOneSet(folder, topology);
             for (Path file : List.of(gateway.certificate(), gateway.key())) {
                 if (!Files.isReadable(file)) {
                     throw new InputException("gateway_certificate: cannot read " + file);
@@ -153,9 +154,13 @@ final class Certificates {
         return text.toString();
     }
 
-    private static Object readPem(Path file) throws IOException {
+    static Object readPem(Path file) throws IOException {
         try (Reader text = Files.newBufferedReader(file)) {
-            return new PEMParser(text).readObject();
+            Object item = new PEMParser(text).readObject();
+            if (item == null) {
+                throw new InputException(file + " holds nothing in PEM");
+            }
+            return item;
         }
     }
 }

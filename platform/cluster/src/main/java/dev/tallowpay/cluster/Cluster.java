@@ -49,6 +49,11 @@ public final class Cluster {
         return new Folder(dir).initialised();
     }
 
+    /** What the folder's topology.yaml says now, which may not be in force yet. */
+    public static Topology wantedTopology(Path dir) {
+        return new Folder(dir).wantedTopology();
+    }
+
     public static Cluster open(Path dir) {
         Folder folder = new Folder(dir);
         if (!folder.initialised()) {
@@ -75,8 +80,14 @@ public final class Cluster {
         return folder.dir();
     }
 
+    /** The topology in force. */
     public Topology topology() {
         return topology;
+    }
+
+    /** Whether topology.yaml says something else than is in force. */
+    public boolean topologyEdited() {
+        return folder.topologyEdited();
     }
 
     /** Every slot on every host, spares included. */
@@ -184,6 +195,7 @@ public final class Cluster {
     /** Drains and stops every node on this machine. */
     public void down() {
         stop(slots());
+        processes.terminateAll();
     }
 
     /** Asks this machine's nodes how they are. A frozen node delays the answer by a second. */
@@ -207,6 +219,9 @@ public final class Cluster {
 
     /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
     private List<Slot> launch(Predicate<Slot> chosen) {
+        if (!folder.topology().equals(topology)) {
+            throw new InputException("another command has changed the topology of " + dir() + "; try again");
+        }
         DataPlacement.check(folder, topology);
         if (basePort() == 0) {
             throw new InputException(dir() + " has lost the record of its ports; run 'up' to choose them again");
@@ -216,6 +231,17 @@ public final class Cluster {
         List<Slot> wanted = localSlots().stream().filter(chosen).toList();
         processes.awaitDying(wanted);
         List<Slot> stopped = wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
+        if (!processes.anyRunning()) {
+            AdminClient.anyTaken(localSlots())
+                    .filter(_ -> !processes.anyRunning())
+                    .ifPresent(slot -> {
+                        throw new InputException(
+                                "a node of another folder answers at %s, so %s may be a copy of a running cluster; it needs ports of its own, which 'up' finds unless base_port fixes them"
+                                        .formatted(slot.adminUrl(), dir()));
+                    });
+        }
+        Secrets.complete(folder);
+        Privacy.enforce(folder);
         NodeConfigs.write(folder, topology, layout, stopped);
         JvmCommand command = new JvmCommand(
                 folder,
@@ -231,7 +257,7 @@ public final class Cluster {
         return topology.basePort().orElseGet(folder::basePort);
     }
 
-    private boolean isLocal(Slot slot) {
+    boolean isLocal(Slot slot) {
         return host.map(slot.host().name()::equals).orElse(true);
     }
 }

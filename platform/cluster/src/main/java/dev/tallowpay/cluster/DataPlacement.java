@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Remembers where the data is, and refuses a topology that would look for it elsewhere and find an empty store. */
+/** Remembers where the data is, and refuses a topology that would look for it elsewhere, or read it differently. */
 final class DataPlacement {
     private DataPlacement() {}
 
@@ -36,6 +36,11 @@ final class DataPlacement {
         List<Slot> stores = stores(topology);
         if (stores.stream().noneMatch(store -> Files.exists(folder.dataDir(store)))) {
             return;
+        }
+        if (folder.initialised() && folder.topology().openingCredit() != topology.openingCredit()) {
+            throw new InputException(
+                    "the data in %s was written with opening_credit %d; another would change every balance that has not moved yet"
+                            .formatted(folder.dir(), folder.topology().openingCredit()));
         }
         for (int group = 0; group < recorded.size(); group++) {
             List<String> before = List.of(recorded.get(group).split(" ", -1));

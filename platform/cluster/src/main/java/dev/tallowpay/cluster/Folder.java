@@ -27,8 +27,14 @@ record Folder(Path dir) {
         dir = dir.toAbsolutePath().normalize();
     }
 
+    /** The topology that users edit. It takes effect at the next {@code up} of a stopped cluster. */
     Path topologyFile() {
         return dir.resolve("topology.yaml");
+    }
+
+    /** The topology in force. */
+    Path appliedTopology() {
+        return dir.resolve("applied-topology");
     }
 
     Path manifest() {
@@ -45,6 +51,10 @@ record Folder(Path dir) {
 
     Path linkSecret() {
         return dir.resolve("link.key");
+    }
+
+    Path salt() {
+        return dir.resolve("salt.key");
     }
 
     /** The hosts of each group's replicas, kept apart from the topology, which users edit. */
@@ -78,11 +88,37 @@ record Folder(Path dir) {
     }
 
     boolean initialised() {
-        return Files.exists(topologyFile());
+        return Files.exists(appliedTopology()) || Files.exists(topologyFile());
     }
 
+    /** The one in force. A folder of release 0.3.0 or earlier has only the users' file. */
     Topology topology() {
-        return Topology.load(topologyFile().toString());
+        return Topology.load((Files.exists(appliedTopology()) ? appliedTopology() : topologyFile()).toString());
+    }
+
+    Topology wantedTopology() {
+        return Files.exists(topologyFile()) ? Topology.load(topologyFile().toString()) : topology();
+    }
+
+    boolean topologyEdited() {
+        return Files.exists(topologyFile()) && !topologyFileMeans(topology());
+    }
+
+    /** Leaves the users' file, with its comments, alone if it means the same. */
+    void putInForce(Topology topology) {
+        String text = TopologyWriter.write(topology);
+        write(appliedTopology(), text);
+        if (!topologyFileMeans(topology)) {
+            write(topologyFile(), text);
+        }
+    }
+
+    private boolean topologyFileMeans(Topology topology) {
+        try {
+            return Topology.load(topologyFile().toString()).equals(topology);
+        } catch (InputException missingOrMalformed) {
+            return false;
+        }
     }
 
     /** The first port, or 0 if none has been chosen. */

@@ -99,6 +99,7 @@ final class JvmCommand {
         if (launch.detached()) {
             words.addFirst("setsid");
         }
+        words.addAll(Privacy.UMASK);
         words.addAll(scheduling.prefixFor(slot.tier()));
         if (!plan.cpus().isEmpty()) {
             words.addAll(List.of(

@@ -17,6 +17,11 @@ final class NodeConfigs {
         return folder.run(slot.name() + ".properties");
     }
 
+    /** Whether this is a node's command line: a JVM's options, a main class, and the node's file. */
+    static boolean startsANode(List<String> command) {
+        return command.contains("-cp") && command.getLast().matches("(?s).*/run/[a-z]+-[0-9]+\\.properties");
+    }
+
     static void write(Folder folder, Topology topology, Layout layout, Collection<Slot> slots) {
         Path roster = folder.run("roster");
         List<Peer> peers = layout.slots().stream()
@@ -39,6 +44,7 @@ final class NodeConfigs {
                     folder.dataDir(slot),
                     folder.linkSecret(),
                     folder.tokenKey(),
+                    folder.salt(),
                     plan.retryShare(),
                     plan.turnPause(),
                     topology.openingCredit(),

@@ -1,11 +1,13 @@
 package dev.tallowpay.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -46,6 +48,31 @@ record ProcessId(long pid, String birth) {
 
     boolean alive() {
         return of(pid).equals(Optional.of(this));
+    }
+
+    /** Whether it is known to run in another folder. A process that is ending, or another user's, shows none. */
+    boolean runsOutside(Path folder) {
+        try {
+            return !isIn(folder);
+        } catch (IOException hidden) {
+            return false;
+        }
+    }
+
+    /** Its command line, if it is known to run in that folder; otherwise nothing. */
+    List<String> commandIn(Path folder) {
+        try {
+            return isIn(folder)
+                    ? List.of(
+                            new String(Files.readAllBytes(Path.of("/proc/" + pid + "/cmdline")), UTF_8).split("\0", 0))
+                    : List.of();
+        } catch (IOException hidden) {
+            return List.of();
+        }
+    }
+
+    private boolean isIn(Path folder) throws IOException {
+        return Files.isSameFile(Path.of("/proc/" + pid + "/cwd"), folder);
     }
 
     /** A handle is bound to the process that it was made for, so checking after making it leaves no gap. */

@@ -4,15 +4,18 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
-/** Launches and signals a folder's node processes, and keeps a pid file for each. */
+/**
+ * Launches and signals a folder's node processes, and keeps a pid file for each. A node has its folder as its working
+ * directory, which is what tells it from the nodes of a folder that this one was copied from, pid files and all.
+ */
 final class Processes {
     /** Longer than a node allows itself for draining. */
     private static final Duration DRAIN_LIMIT = Duration.ofSeconds(40);
@@ -32,12 +35,15 @@ final class Processes {
     }
 
     boolean anyRunning() {
-        try (Stream<Path> files = Files.list(folder.run(""))) {
-            return files.anyMatch(
-                    file -> file.toString().endsWith(SUFFIX) && running(file).isPresent());
-        } catch (IOException e) {
-            throw new ClusterException("cannot list " + folder.run(""), e);
-        }
+        return !all().isEmpty();
+    }
+
+    /** Asks the kernel, and so finds nodes that have no pid file, or no slot in the topology. */
+    private List<ProcessId> all() {
+        return ProcessHandle.allProcesses()
+                .flatMap(process -> ProcessId.of(process.pid()).stream())
+                .filter(id -> NodeConfigs.startsANode(id.commandIn(folder.dir())))
+                .toList();
     }
 
     void launch(Slot slot, ProcessBuilder command) {
@@ -47,11 +53,16 @@ final class Processes {
                         ProcessBuilder.Redirect.appendTo(folder.log(slot).toFile()))
                 .redirectErrorStream(true);
         try {
-            Process process = command.start();
-            ProcessId.of(process.pid()).ifPresent(id -> folder.writeUnsynced(pidFile(slot), id.format()));
+            Files.write(folder.log(slot), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            Privacy.close(folder.log(slot));
+            record(slot, command.start().pid());
         } catch (IOException e) {
             throw new ClusterException("cannot launch " + slot.name(), e);
         }
+    }
+
+    void record(Slot slot, long pid) {
+        ProcessId.of(pid).ifPresent(id -> folder.writeUnsynced(pidFile(slot), id.format()));
     }
 
     /** Waits for processes that someone has just killed, so that their slots are seen to be free. */
@@ -60,7 +71,14 @@ final class Processes {
     }
 
     void terminate(Collection<Slot> slots) {
-        List<ProcessId> targets = running(slots);
+        terminateEach(running(slots));
+    }
+
+    void terminateAll() {
+        terminateEach(all());
+    }
+
+    private static void terminateEach(List<ProcessId> targets) {
         targets.forEach(target -> target.handle().ifPresent(ProcessHandle::destroy));
         if (!awaitExit(targets, DRAIN_LIMIT)) {
             killAll(targets);
@@ -100,7 +118,7 @@ final class Processes {
     }
 
     private Optional<ProcessId> running(Path pidFile) {
-        return folder.text(pidFile).flatMap(ProcessId::parse).filter(ProcessId::alive);
+        return folder.text(pidFile).flatMap(ProcessId::parse).filter(id -> !id.runsOutside(folder.dir()) && id.alive());
     }
 
     private Path pidFile(Slot slot) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 final class Readiness {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int GATEWAYS_AT_ONCE = 32;
+    private static final int PAUSES_BETWEEN_COMPARISONS = 20;
     private static final int NAMES_SHOWN = 8;
     private static final int LOG_LINES_SHOWN = 2;
 
@@ -27,6 +28,7 @@ final class Readiness {
     private final Duration limit;
     private final long deadline;
     private final List<Slot> nodes;
+    private int pauses;
 
     Readiness(Cluster cluster, Duration limit) {
         this.cluster = cluster;
@@ -42,6 +44,7 @@ final class Readiness {
             pause("these nodes are still starting: "
                     + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
         }
+        requireHostsToAgree();
         awaitAgreement();
     }
 
@@ -146,10 +149,24 @@ final class Readiness {
                 throw new ClusterException(node.name() + " has exited. " + logTail(node));
             }
         }
+        if (++pauses % PAUSES_BETWEEN_COMPARISONS == 0) {
+            requireHostsToAgree();
+        }
         if (System.nanoTime() - deadline > 0) {
             throw new ClusterException("not ready after " + limit.toSeconds() + " s; " + obstacle);
         }
         LockSupport.parkNanos(POLL.toNanos());
+    }
+
+    private void requireHostsToAgree() {
+        List<String> differences = cluster.localSlots().size() < cluster.slots().size()
+                ? new Conformity(cluster).differences()
+                : List.of();
+        if (!differences.isEmpty()) {
+            throw new ClusterException(
+                    "the hosts' folders differ; run 'down' on the wrong one, and copy the file to it:\n"
+                            + String.join("\n", differences));
+        }
     }
 
     private String logTail(Slot slot) {

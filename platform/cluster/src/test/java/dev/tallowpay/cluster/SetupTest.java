@@ -82,7 +82,7 @@ class SetupTest {
                 .hasMessageContaining("cannot be moved to 2");
 
         Files.writeString(dir.resolve("topology.yaml"), TopologyWriter.write(Topology.load("small")));
-        assertThatThrownBy(() -> Cluster.open(dir).up())
+        assertThatThrownBy(() -> Cluster.init(dir, Cluster.wantedTopology(dir)))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("cannot be moved to 2");
     }
@@ -107,7 +107,8 @@ class SetupTest {
         Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
         Slot slot = cluster.slot("store-0");
         Path pidFile = dir.resolve("run/store-0.pid");
-        Process stranger = new ProcessBuilder("sleep", "600").start();
+        Process stranger =
+                new ProcessBuilder("sleep", "600").directory(dir.toFile()).start();
         try {
             ProcessId real = ProcessId.of(stranger.pid()).orElseThrow();
             Files.writeString(pidFile, new ProcessId(real.pid(), real.birth() + "0").format());

@@ -76,7 +76,7 @@ final class JsonLog extends Handler {
         for (Handler standard : root.getHandlers()) {
             root.removeHandler(standard);
         }
-        root.addHandler(new JsonLog(node, System.err, System::nanoTime));
+        root.addHandler(new JsonLog(node, System.out, System::nanoTime));
     }
 
     @Override

@@ -29,6 +29,7 @@ public record NodeConfig(
         Path dataDir,
         Path linkSecret,
         Path tokenKey,
+        Path salt,
         double retryShare,
         Duration turnPause,
         long openingCredit,
@@ -52,6 +53,7 @@ public record NodeConfig(
         keys.setProperty("data", dataDir.toString());
         keys.setProperty("link.secret", linkSecret.toString());
         keys.setProperty("token.key", tokenKey.toString());
+        keys.setProperty("salt", salt.toString());
         keys.setProperty("retry.share", Double.toString(retryShare));
         keys.setProperty("turn.pause.nanos", Long.toString(turnPause.toNanos()));
         keys.setProperty("opening.credit", Long.toString(openingCredit));
@@ -65,7 +67,7 @@ public record NodeConfig(
         }
         StringWriter text = new StringWriter();
         try {
-            keys.store(text, "Written from topology.yaml at every start");
+            keys.store(text, "Written at every start");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -87,6 +89,7 @@ public record NodeConfig(
                 Path.of(get(keys, "data")),
                 Path.of(get(keys, "link.secret")),
                 Path.of(get(keys, "token.key")),
+                Path.of(get(keys, "salt")),
                 Double.parseDouble(get(keys, "retry.share")),
                 Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))),
                 Long.parseLong(get(keys, "opening.credit")),

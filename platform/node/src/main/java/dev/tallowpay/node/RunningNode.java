@@ -22,7 +22,6 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,21 +51,22 @@ final class RunningNode {
         Autogroup.matchNiceness();
         Roster roster = RosterFile.read(config.roster());
         Peer self = roster.tier(config.tier()).get(config.index());
-        byte[] secret = Files.readAllBytes(config.linkSecret());
+        Membership membership = new Membership(config, roster);
         NodeConfig.Tls tls = config.tls();
         SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
-        Function<Node, Role> tier = tierCode(config, self, publicTls, assembly);
+        Function<Node, Role> tier = tierCode(config, membership, self, publicTls, assembly);
 
         // The link port is bound first: a second process for the same slot must fail before it touches any data.
         CallsInFlight calls = new CallsInFlight(assembly.policy());
         RpcSettings settings = new RpcSettings(
                 self,
                 roster,
-                secret,
+                membership.credentials(),
                 tls == null ? null : TlsContexts.links(tls),
                 config.retryShare(),
                 config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
+        membership.followRotations(rpc);
         if (config.tier() == Tier.GATEWAY) {
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
@@ -77,6 +77,11 @@ final class RunningNode {
                 .join();
         Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role), rpc.loop())
                 .join();
+        rpc.onCommand(words -> switch (words.getFirst()) {
+            case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
+            case "membership" -> CompletableFuture.completedFuture(JsonLine.of(membership.describe()));
+            default -> role.console().answer(words);
+        });
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
         AdminPort.open(rpc, health, new InetSocketAddress(admin, config.adminPort()));
         BackgroundThreads.confine(config.tier());
@@ -86,12 +91,13 @@ final class RunningNode {
 
     /** Reads the files that the tier needs here, and leaves only its start for the loop. */
     private static Function<Node, Role> tierCode(
-            NodeConfig config, Peer self, @Nullable SslContext publicTls, Assembly assembly) throws IOException {
+            NodeConfig config, Membership membership, Peer self, @Nullable SslContext publicTls, Assembly assembly)
+            throws IOException {
         return switch (config.tier()) {
             case GATEWAY -> {
                 GatewaySettings settings = new GatewaySettings(
                         new InetSocketAddress(self.address().getAddress(), config.httpPort()),
-                        TokenKeys.of(Files.readAllBytes(config.tokenKey())),
+                        new TokenKeys(membership.tokenKeys(), membership.salt()),
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> {
@@ -101,10 +107,7 @@ final class RunningNode {
                     return GatewayRole.start(node, settings, edge);
                 };
             }
-            case PRICING -> {
-                byte[] secret = Files.readAllBytes(config.linkSecret());
-                yield node -> PricingRole.start(node, secret);
-            }
+            case PRICING -> node -> PricingRole.start(node, membership.salt());
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());
             case STORE ->
                 node -> StoreRole.start(node, assembly.store(config.dataDir()).with(BackgroundThreads::setApplying));

@@ -8,15 +8,19 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBeh
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.File;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** TLS for the links between nodes, and for a gateway's public port. */
-final class TlsContexts {
+public final class TlsContexts {
     private TlsContexts() {}
 
     /** Both ends must hold a certificate from the cluster's own authority; no other authority is trusted. */
@@ -25,18 +29,28 @@ final class TlsContexts {
         File key = tls.link().key().toFile();
         File authority = tls.authority().toFile();
         return new LinkTls(
-                SslContextBuilder.forClient()
-                        .keyManager(certificate, key)
-                        .trustManager(authority)
-                        // All nodes share one certificate, so a host name would tell nothing more.
-                        .endpointIdentificationAlgorithm(null)
-                        .protocols(SslProtocols.TLS_v1_3)
-                        .build(),
+                caller(tls.authority(), tls.link()).build(),
                 SslContextBuilder.forServer(certificate, key)
                         .trustManager(authority)
                         .clientAuth(ClientAuth.REQUIRE)
                         .protocols(SslProtocols.TLS_v1_3)
                         .build());
+    }
+
+    /** A link's calling side, for the blocking sockets of an operator's command. */
+    public static SSLContext console(Path authority, KeyFiles link) throws SSLException {
+        return ((JdkSslContext)
+                        caller(authority, link).sslProvider(SslProvider.JDK).build())
+                .context();
+    }
+
+    private static SslContextBuilder caller(Path authority, KeyFiles link) {
+        return SslContextBuilder.forClient()
+                .keyManager(link.certificate().toFile(), link.key().toFile())
+                .trustManager(authority.toFile())
+                // All nodes share one certificate, so a host name would tell nothing more.
+                .endpointIdentificationAlgorithm(null)
+                .protocols(SslProtocols.TLS_v1_3);
     }
 
     static SslContext gateway(NodeConfig.Tls tls) throws SSLException {

@@ -30,7 +30,7 @@ class ArchitectureTest {
         ledger,  overload rpc store.api domain
         pricing, overload rpc store.api domain
         gateway, overload rpc files store.api domain
-        node,    overload rpc store gateway pricing ledger
+        node,    overload rpc files store gateway pricing ledger
         cluster, overload rpc files store.api gateway.auth node
         """)
     void modulesPointOneWay(String module, String allowed) {

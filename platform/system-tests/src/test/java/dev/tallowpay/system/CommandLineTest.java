@@ -8,27 +8,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.NodeStatus;
-import dev.tallowpay.cluster.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class CommandLineTest {
-    @TempDir
-    Path dir;
-
+class CommandLineTest extends CommandTest {
     @Test
     void clusterJsonFollowsTheNodesThroughTheirLives() throws IOException {
         Path d = dir.resolve("zwei Wörter");
@@ -175,40 +166,6 @@ class CommandLineTest {
         assertRefused("no host 'x'", "up", "--dir", d, "--host", "x");
         assertRefused("Missing required option", "up");
         assertRefused("Missing required subcommand");
-    }
-
-    @AfterEach
-    void killAll() throws IOException {
-        try (Stream<Path> folders = Files.list(dir)) {
-            folders.filter(Cluster::exists).map(Cluster::open).forEach(cluster -> cluster.kill(cluster.slots()));
-        }
-    }
-
-    private static void assertRefused(String cause, Object... arguments) {
-        Shell.Result result = tallowpay(arguments);
-        assertThat(result.err()).contains(cause).doesNotContain("\tat ");
-        assertThat(result.exitCode()).isEqualTo(2);
-    }
-
-    private static void together(List<?>... commands) {
-        try (var threads = Executors.newCachedThreadPool()) {
-            Stream.of(commands)
-                    .map(command -> CompletableFuture.supplyAsync(() -> tallowpay(command.toArray()), threads))
-                    .toList()
-                    .forEach(result -> result.join().ok());
-        }
-    }
-
-    /** The first port that a throwaway cluster is given. */
-    private int freeBasePort() {
-        return Cluster.init(dir.resolve("ports"), Topology.load("tiny"))
-                .slot("gateway-0")
-                .url()
-                .getPort();
-    }
-
-    private static String mode(Path file) throws IOException {
-        return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
     }
 
     private static JsonNode manifest(Path cluster) throws IOException {

@@ -1,0 +1,116 @@
+package dev.tallowpay.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.Terms;
+import dev.tallowpay.rpc.ConsoleClient;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+
+/**
+ * Compares a folder's secrets and terms with those of running nodes: on each host, one gateway and one other. Nodes that
+ * differ in more than the token key refuse each other anyway; this finds out why. A silent node has no opinion.
+ */
+public final class Conformity {
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final String CERTIFICATES = "certificate authority";
+    private static final String LINK_KEY = "link.key";
+    private static final String TOKEN_KEY = "token.key";
+
+    /** The difference is empty if the witness agrees in this matter. */
+    private record Finding(Slot witness, String matter, String difference) {
+        boolean agrees() {
+            return difference.isEmpty();
+        }
+
+        String describe() {
+            return "%s on host %s runs with %s"
+                    .formatted(witness.name(), witness.host().name(), difference);
+        }
+    }
+
+    private final Cluster cluster;
+    private final Folder folder;
+
+    public Conformity(Cluster cluster) {
+        this.cluster = cluster;
+        this.folder = new Folder(cluster.dir());
+    }
+
+    /** One line for each. */
+    public List<String> differences() {
+        return findings().stream()
+                .filter(finding -> !finding.agrees())
+                .map(Finding::describe)
+                .toList();
+    }
+
+    /** Throws if the folder is alone with some setting. One wrong host must not keep the others from starting nodes. */
+    public void requireSupport() {
+        List<Finding> findings = findings();
+        for (Finding finding : findings) {
+            if (findings.stream()
+                    .noneMatch(other -> other.agrees() && other.matter().equals(finding.matter()))) {
+                throw new InputException(
+                        folder.dir() + " does not fit the nodes that are running: " + finding.describe()
+                                + ". Put back the file that they started with, or run 'down' on every host");
+            }
+        }
+    }
+
+    private List<Finding> findings() {
+        List<Slot> witnesses = witnesses();
+        if (witnesses.isEmpty()) {
+            return List.of();
+        }
+        Consoles consoles = new Consoles(folder, cluster.topology());
+        return Consoles.each(witnesses, witness -> hear(consoles, witness)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Slot> witnesses() {
+        return List.copyOf(cluster.slots().stream()
+                .filter(slot -> cluster.isLocal(slot) ? cluster.pid(slot).isPresent() : !slot.spare())
+                .collect(Collectors.toMap(
+                        slot -> List.of(slot.host(), slot.tier() == Tier.GATEWAY), slot -> slot, (first, _) -> first))
+                .values());
+    }
+
+    private List<Finding> hear(Consoles consoles, Slot witness) {
+        try {
+            return compare(witness, consoles.ask(witness, PATIENCE, "membership"));
+        } catch (ConsoleClient.StrangerException e) {
+            return List.of(new Finding(witness, LINK_KEY, "another " + LINK_KEY));
+        } catch (IOException e) {
+            boolean untrusted = e instanceof SSLException && e.getCause() instanceof CertificateException;
+            return untrusted ? List.of(new Finding(witness, CERTIFICATES, "another " + CERTIFICATES)) : List.of();
+        }
+    }
+
+    private List<Finding> compare(Slot witness, JsonNode theirs) {
+        List<Finding> findings =
+                new ArrayList<>(List.of(new Finding(witness, CERTIFICATES, ""), new Finding(witness, LINK_KEY, "")));
+        if (theirs.has(TOKEN_KEY)) {
+            boolean accepted = theirs.get(TOKEN_KEY).asText().contains(RotatingKey.fingerprint(cluster.tokenKey()));
+            findings.add(new Finding(witness, TOKEN_KEY, accepted ? "" : "another " + TOKEN_KEY));
+        }
+        terms().forEach((name, ours) -> {
+            String value = theirs.path("terms").path(name).asText();
+            findings.add(new Finding(witness, name, value.equals(ours) ? "" : name + " " + value + ", not " + ours));
+        });
+        return findings;
+    }
+
+    private Map<String, String> terms() {
+        Topology topology = cluster.topology();
+        return Terms.of(topology.openingCredit(), tier -> topology.tier(tier).slots(), Secrets.salt(folder));
+    }
+}

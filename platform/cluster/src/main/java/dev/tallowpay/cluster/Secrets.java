@@ -1,0 +1,63 @@
+package dev.tallowpay.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.overload.Hmac;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The token key, the link key and the salt. */
+final class Secrets {
+    private Secrets() {}
+
+    /** Makes the keys that are missing, unless nodes are running with the ones that were there. */
+    static void provide(Folder folder, Processes processes) {
+        for (Path key : List.of(folder.tokenKey(), folder.linkSecret())) {
+            if (!Files.exists(key)) {
+                if (processes.anyRunning()) {
+                    throw new InputException(key + " is missing while nodes run; put it back, or run 'down' first");
+                }
+                folder.write(key, random());
+            }
+        }
+        complete(folder);
+    }
+
+    /** Checks the keys, and stores the salt. */
+    static void complete(Folder folder) {
+        accepted(folder.tokenKey());
+        accepted(folder.linkSecret());
+        if (!Files.exists(folder.salt())) {
+            folder.write(folder.salt(), new String(salt(folder), UTF_8));
+        }
+    }
+
+    /** It is first derived from the link key, so that all hosts of a folder that has none come to the same. */
+    static byte[] salt(Folder folder) {
+        if (Files.exists(folder.salt())) {
+            return folder.read(folder.salt());
+        }
+        byte[] derived = Hmac.sha256(accepted(folder.linkSecret()).getLast()).doFinal("salt".getBytes(UTF_8));
+        return HexFormat.of().formatHex(derived).getBytes(UTF_8);
+    }
+
+    static List<byte[]> accepted(Path key) {
+        try {
+            return new RotatingKey(key).accepted();
+        } catch (IOException e) {
+            throw new InputException("cannot use a key: " + e.getMessage());
+        }
+    }
+
+    /** Printable, with no line end, so that every tool reads the same bytes from it. */
+    static String random() {
+        byte[] bytes = new byte[RotatingKey.MIN_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tallowpay.node;
+
+import dev.tallowpay.files.RotatingKey;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The keys that a node accepts, kept in step with their files. A rotation always keeps one key while it changes another,
+ * so files that have none in common with what is held are a mistake, which a running node does not follow.
+ */
+final class KeyWatch implements Supplier<List<byte[]>> {
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final System.Logger LOG = System.getLogger(KeyWatch.class.getName());
+
+    private final RotatingKey files;
+    private volatile List<byte[]> keys;
+    private String complaint = "";
+
+    KeyWatch(RotatingKey files) throws IOException {
+        this.files = files;
+        this.keys = files.accepted();
+    }
+
+    /** The same list until the keys change. */
+    @Override
+    public List<byte[]> get() {
+        return keys;
+    }
+
+    List<String> fingerprints() {
+        return fingerprints(keys);
+    }
+
+    /** The listener hears of new keys before {@link #get} shows them. */
+    void follow(ScheduledExecutorService thread, Consumer<List<byte[]>> changed) {
+        var _ = thread.scheduleWithFixedDelay(
+                () -> reload(changed), PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void reload(Consumer<List<byte[]>> changed) {
+        try {
+            List<byte[]> found = files.accepted();
+            if (Collections.disjoint(fingerprints(found), fingerprints())) {
+                throw new IOException(files.current() + " was replaced, not rotated");
+            }
+            if (!fingerprints(found).equals(fingerprints())) {
+                changed.accept(found);
+                keys = found;
+                LOG.log(Level.INFO, "{0}: accepting {1}", files.current().getFileName(), fingerprints());
+            }
+            complaint = "";
+        } catch (IOException e) {
+            if (!complaint.equals(e.toString())) {
+                complaint = e.toString();
+                LOG.log(Level.WARNING, "keeping the keys in use: {0}", e.getMessage());
+            }
+        }
+    }
+
+    private static List<String> fingerprints(List<byte[]> keys) {
+        return keys.stream().map(RotatingKey::fingerprint).sorted().toList();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** For tests that run the command on cluster folders in {@link #dir}. Their nodes are killed afterwards. */
+abstract class CommandTest {
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void killAll() throws IOException {
+        try (Stream<Path> folders = Files.list(dir)) {
+            folders.filter(Cluster::exists).map(Cluster::open).forEach(cluster -> cluster.kill(cluster.slots()));
+        }
+    }
+
+    static void assertRefused(String cause, Object... arguments) {
+        Shell.Result result = tallowpay(arguments);
+        assertThat(result.err()).contains(cause).doesNotContain("\tat ");
+        assertThat(result.exitCode()).isEqualTo(2);
+    }
+
+    static void together(List<?>... commands) {
+        try (var threads = Executors.newCachedThreadPool()) {
+            Stream.of(commands)
+                    .map(command -> CompletableFuture.supplyAsync(() -> tallowpay(command.toArray()), threads))
+                    .toList()
+                    .forEach(result -> result.join().ok());
+        }
+    }
+
+    /** The first port that a throwaway cluster is given. */
+    int freeBasePort() {
+        return Cluster.init(dir.resolve("ports"), Topology.load("tiny"))
+                .slot("gateway-0")
+                .url()
+                .getPort();
+    }
+
+    /** Makes the folders a, b and c for three hosts with TLS and two gateways. */
+    void initThreeHosts(int shards) throws IOException {
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 2, pricing: 2, ledger: 2, store: %d, tls: true, opening_credit: 100000000,
+                 hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %d}
+                """.formatted(3 * shards, freeBasePort()));
+        tallowpay("init", "--dir", dir.resolve("a"), "--topology", topology).ok();
+        copy(dir.resolve("a"), dir.resolve("b"));
+        copy(dir.resolve("a"), dir.resolve("c"));
+    }
+
+    void upOnHosts(String... hosts) {
+        together(Stream.of(hosts)
+                .map(host -> List.of("up", "--dir", dir.resolve(host), "--host", host))
+                .toArray(List<?>[]::new));
+    }
+
+    static void copy(Path from, Path to) {
+        Shell.run("cp", "-aT", from, to).ok();
+    }
+
+    static String mode(Path file) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    }
+}

@@ -53,6 +53,17 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Changes none of the folder's files. */
+    static Database openReadOnly(Path folder, MemoryBudget memory) throws IOException {
+        Tuning tuning = new Tuning(memory);
+        try {
+            return new Database(folder, tuning, RocksDB.openReadOnly(tuning.options(), folder.toString()));
+        } catch (RocksDBException e) {
+            tuning.close();
+            throw new IOException("cannot read " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
     byte @Nullable [] get(byte[] key) {
         try {
             return db.get(key);
@@ -73,6 +84,10 @@ final class Database implements AutoCloseable {
 
     boolean scanValues(byte[] prefix, Predicate<byte[]> visitor) {
         return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.value()));
+    }
+
+    boolean scanUncached(byte[] prefix, Visitor visitor) {
+        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.visit(rows.key(), rows.value()));
     }
 
     private boolean walk(byte[] from, byte[] until, boolean cached, Predicate<RocksIterator> visitor) {

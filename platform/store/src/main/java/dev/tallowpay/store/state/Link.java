@@ -100,10 +100,15 @@ final class Link {
     void compare(Recollection others, long term) {
         comparedTerm = term;
         otherLostHistory = others.getLostHistory();
-        if (!received.has(others.getAcknowledged())
-                || !others.getReceivedList().stream().allMatch(sent::has)) {
+        if (!holds(others)) {
             unmet = others;
         }
+    }
+
+    /** Whether this shard has all that the other recollects. */
+    boolean holds(Recollection others) {
+        return received.has(others.getAcknowledged())
+                && others.getReceivedList().stream().allMatch(sent::has);
     }
 
     long comparedTerm() {

@@ -24,6 +24,11 @@ public interface StateMachine extends AutoCloseable {
         return field <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER || field == StoreRequest.ACCEPT_LOSS_FIELD_NUMBER;
     }
 
+    /** Whether the request brings other shards' sends. It looks only at the first byte. */
+    static boolean isDelivery(byte[] request) {
+        return request.length > 0 && (request[0] & 0xFF) >>> 3 == StoreRequest.DELIVER_FIELD_NUMBER;
+    }
+
     /**
      * Applies the commands of one log entry, in order. Indexes must rise, and may skip.
      *

@@ -39,10 +39,19 @@ final class StorageKeys {
 
     /** What the once-keys of all of a slot's owners begin with. */
     static byte[] onceKeysOf(int slot) {
-        return ByteBuffer.allocate(KIND_AT + 1)
-                .putShort((short) slot)
-                .put(ONCE_KEY)
-                .array();
+        return bucketPrefix(slot, ONCE_KEY);
+    }
+
+    static byte[] headsOf(int slot) {
+        return bucketPrefix(slot, HEAD);
+    }
+
+    static String ownerName(byte[] head) {
+        return new String(head, KIND_AT + 2, head.length - KIND_AT - 2, UTF_8);
+    }
+
+    private static byte[] bucketPrefix(int slot, byte kind) {
+        return ByteBuffer.allocate(KIND_AT + 1).putShort((short) slot).put(kind).array();
     }
 
     static byte[] outbox(int destination) {

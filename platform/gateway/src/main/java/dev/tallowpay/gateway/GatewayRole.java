@@ -8,21 +8,33 @@ import dev.tallowpay.rpc.Role;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
 public final class GatewayRole implements Role {
     private final HttpServer server;
-    private final ChannelFuture bound;
+    private final CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
         Api api = new Api(settings.tokenKeys(), node.roster().shards(), edge, node.loop(), node.metrics());
         this.server = new HttpServer(node.loop(), settings.limits(), settings.tls(), api, node.metrics());
-        this.bound = server.listen(settings.address()).addListener(result -> {
-            if (!result.isSuccess()) {
+        edge.whenReady(() -> listen(node, settings.address()));
+    }
+
+    private void listen(Node node, InetSocketAddress address) {
+        if (draining) {
+            return;
+        }
+        server.listen(address).addListener((ChannelFuture result) -> {
+            if (result.isSuccess()) {
+                bound.complete((InetSocketAddress) result.channel().localAddress());
+            } else {
+                bound.completeExceptionally(result.cause());
                 // Netty only logs what a listener throws; a failed task ends the process.
                 node.loop().execute(() -> {
-                    throw new IllegalStateException("cannot listen on " + settings.address(), result.cause());
+                    throw new IllegalStateException("cannot listen on " + address, result.cause());
                 });
             }
         });
@@ -35,12 +47,12 @@ public final class GatewayRole implements Role {
 
     /** Where the gateway listens. It waits for the port to be bound, so do not call it on the loop before that. */
     public InetSocketAddress address() {
-        return (InetSocketAddress) bound.syncUninterruptibly().channel().localAddress();
+        return bound.join();
     }
 
     @Override
     public boolean ready() {
-        return bound.isSuccess() && !draining;
+        return bound.state() == Future.State.SUCCESS && !draining;
     }
 
     @Override

@@ -10,6 +10,14 @@ public interface Edge {
     /** Runs on the loop, and calls {@code done} exactly once, before the attempt's deadline. */
     void submit(Attempt attempt, Consumer<Verdict> done);
 
+    /** Runs {@code ready} once the edge can take attempts. */
+    default void whenReady(Runnable ready) {
+        ready.run();
+    }
+
+    /** Hears that a caller who has fallen quiet can still be reached. */
+    default void linkAlive() {}
+
     /** Whether a device that met silence may come back now. It asks below HTTP, and sends nothing if not. */
     default boolean promiseRoom(long source) {
         return true;

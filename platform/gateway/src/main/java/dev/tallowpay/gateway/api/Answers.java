@@ -151,7 +151,8 @@ final class Answers {
 
     private Outbound unknown(Problem problem, boolean write) {
         if (!write) {
-            return refused(problem, false);
+            // Its call was lost in flight, which is a timeout and no refusal.
+            return refused(Problem.EXPIRED, false);
         }
         // A 429 promises that nothing was done.
         Problem vague = problem.status == 429 ? Problem.OVERLOADED : problem;

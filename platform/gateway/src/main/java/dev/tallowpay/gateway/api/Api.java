@@ -52,6 +52,11 @@ public final class Api implements RequestHandler {
     }
 
     @Override
+    public void linkAlive() {
+        edge.linkAlive();
+    }
+
+    @Override
     public boolean promiseRoom(long source) {
         return edge.promiseRoom(source);
     }

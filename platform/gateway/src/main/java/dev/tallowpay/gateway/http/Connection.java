@@ -143,6 +143,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return LinkWatch.Delivery.of(tcp.unacked(), tcp.retransmits(), tcp.probes());
     }
 
+    /** A closed connection has nothing unacknowledged either, and proves nothing. */
+    void reportAlive() {
+        if (channel.isActive()) {
+            all.handler().linkAlive();
+        }
+    }
+
     /** Pushes back on a caller who sends faster than it is served, or does not read. */
     void setReading(boolean on) {
         if (on != channel.config().isAutoRead()) {

@@ -61,7 +61,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private @Nullable Received receiving;
     private long receivingSince = NEVER;
     private boolean owesContinue;
-    private @Nullable Inbound handling;
+    private @Nullable Cancellation handling;
     private boolean advancing;
     private boolean closeAnnounced;
     private boolean closeWhenAnswered;
@@ -167,8 +167,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         advancing = true;
         while (handling == null && !waiting.isEmpty() && context().channel().isWritable()) {
             Received next = waiting.remove();
-            handling = next.request();
-            connection.all().handler().handle(next.request(), answer -> respond(next, answer));
+            // Nothing more is kept of a request, which may now wait for many seconds.
+            handling = next.request().cancellation();
+            boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
+            connection.hold(-next.request().heldBytes());
+            connection.all().handler().handle(next.request(), answer -> respond(answer, keptAliveByDefault));
         }
         advancing = false;
         if (owesContinue && handling == null && waiting.isEmpty()) {
@@ -178,7 +181,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         connection.setReading(waiting.size() < HttpLimits.PIPELINE);
     }
 
-    private void respond(Received received, Outbound answer) {
+    private void respond(Outbound answer, boolean keptAliveByDefault) {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(answer.body()));
         answer.with(Header.DATE, connection.all().date());
@@ -195,12 +198,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             sentLastAnswer = true;
             response.headers().add("Connection", HttpHeaderValues.CLOSE);
             written.addListener(_ -> linger());
-        } else if (!received.head().protocolVersion().isKeepAliveDefault()) {
+        } else if (!keptAliveByDefault) {
             response.headers().add("Connection", HttpHeaderValues.KEEP_ALIVE);
         }
         context().write(response, written);
         connection.flushSoon();
-        release(received);
+        connection.requestEnded();
         handling = null;
         if (!advancing && !waiting.isEmpty()) {
             waiting.element()
@@ -244,7 +247,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     public void cancelRequests() {
         waiting.forEach(next -> next.request().cancellation().cancel());
         if (handling != null) {
-            handling.cancellation().cancel();
+            handling.cancel();
         }
     }
 

@@ -60,7 +60,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     Http2Session(Connection connection) {
         this.connection = connection;
         this.input = new Http2Input(connection);
-        this.link = new LinkWatch(connection.all().loop(), () -> ping(WATCH_PING), connection::delivery);
+        this.link = new LinkWatch(
+                connection.all().loop(), () -> ping(WATCH_PING), connection::delivery, connection::reportAlive);
     }
 
     @Override
@@ -255,7 +256,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private void serve(Http2Stream stream, Inbound request) {
         boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
-        stream.serving = request;
+        stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
         connection.all().handler().handle(request, answer -> {
             stream.serving = null;
@@ -313,7 +314,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private static void cancel(Http2Stream stream) {
         if (stream.serving != null) {
-            stream.serving.cancellation().cancel();
+            stream.serving.cancel();
         }
     }
 

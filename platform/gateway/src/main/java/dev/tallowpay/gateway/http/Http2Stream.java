@@ -12,9 +12,9 @@ final class Http2Stream {
     @Nullable
     Inbound receiving;
 
-    /** The request, from then until it is answered. */
+    /** All that is kept of it from then until it is answered, which may be many seconds. */
     @Nullable
-    Inbound serving;
+    Cancellation serving;
 
     boolean malformed;
     long receivingSinceSweep;

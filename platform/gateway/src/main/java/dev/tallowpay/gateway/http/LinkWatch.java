@@ -40,6 +40,7 @@ final class LinkWatch {
     private final Loop loop;
     private final Runnable ping;
     private final Supplier<Delivery> delivery;
+    private final Runnable onAlive;
     private long requestAt;
     private long inputAt;
     private int credit;
@@ -47,7 +48,9 @@ final class LinkWatch {
     private boolean pinged;
     private boolean cutOff;
 
-    LinkWatch(Loop loop, Runnable ping, Supplier<Delivery> delivery) {
+    /** {@code onAlive} hears each time that a quiet caller is found to be reachable. */
+    LinkWatch(Loop loop, Runnable ping, Supplier<Delivery> delivery, Runnable onAlive) {
+        this.onAlive = onAlive;
         this.loop = loop;
         this.ping = ping;
         this.delivery = delivery;
@@ -77,6 +80,9 @@ final class LinkWatch {
         Delivery state = pinged ? delivery.get() : Delivery.ACKNOWLEDGED;
         cutOff = state == Delivery.RETRANSMITTING;
         boolean quiet = state == Delivery.ACKNOWLEDGED && loop.nanos() - requestAt >= PERIOD_NANOS;
+        if (quiet && pinged) {
+            onAlive.run();
+        }
         watching = !cutOff && !(quiet && pinged && credit < REQUESTS_PER_PING);
         if (watching && quiet) {
             credit = Math.max(0, credit - REQUESTS_PER_PING);

@@ -8,6 +8,9 @@ public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
     void handle(Inbound request, Consumer<Outbound> respond);
 
+    /** A caller who was busy and has fallen quiet can still be reached. */
+    default void linkAlive() {}
+
     /** The server has closed its port, and serves what it has. */
     default void beginDraining() {}
 

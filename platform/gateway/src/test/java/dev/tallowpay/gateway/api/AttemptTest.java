@@ -166,6 +166,15 @@ class AttemptTest {
     }
 
     @Test
+    void aReadWhoseCallWasLostIsATimeout() throws Exception {
+        Call read = Call.of("GET", "/v1/account").as("shopper:ann");
+
+        assertThat(answerTo(read, new Verdict(new Reply.Unknown(Cause.STALLED), 0, null))
+                        .status())
+                .isEqualTo(504);
+    }
+
+    @Test
     void aReplayedDeclineIsTheSameBytes() throws Exception {
         Response.Builder decline = Response.newBuilder()
                 .setRequestId("first")

@@ -15,8 +15,10 @@ class LinkWatchTest {
 
     private final VirtualTime time = new VirtualTime();
     private int pings;
+    private int foundAlive;
     private Delivery delivery = Delivery.ACKNOWLEDGED;
-    private final LinkWatch watch = new LinkWatch(new VirtualLoop(time), () -> pings++, () -> delivery);
+    private final LinkWatch watch =
+            new LinkWatch(new VirtualLoop(time), () -> pings++, () -> delivery, () -> foundAlive++);
 
     private OptionalLong request() {
         time.pass(Duration.ofMillis(1));
@@ -50,6 +52,19 @@ class LinkWatchTest {
         pass(16);
 
         assertThat(request()).isPresent();
+    }
+
+    @Test
+    void onlyAnAcknowledgedPingShowsThatAQuietLinkIsAlive() {
+        request();
+        request();
+        delivery = Delivery.IN_FLIGHT;
+        pass(4);
+        assertThat(foundAlive).isZero();
+
+        delivery = Delivery.ACKNOWLEDGED;
+        pass(1);
+        assertThat(foundAlive).isOne();
     }
 
     @Test

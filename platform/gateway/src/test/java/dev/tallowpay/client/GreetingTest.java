@@ -40,13 +40,13 @@ class GreetingTest {
             URI url = URI.create("http://127.0.0.1:" + gateway.address().getPort());
             SSLContext unused = SSLContext.getDefault();
             // A cold gateway may take longer than a greeting waits.
-            assertThat(Stream.generate(() -> Greeting.send(url, unused, false))
+            assertThat(Stream.generate(() -> Greeting.send(url, unused, false, () -> {}))
                             .limit(20)
                             .anyMatch(Welcome.UNSAID::equals))
                     .isTrue();
 
-            assertThat(Greeting.send(url, unused, true)).isEqualTo(Welcome.ROOM);
-            assertThat(Greeting.send(url, unused, true)).isEqualTo(Welcome.NO_ROOM);
+            assertThat(Greeting.send(url, unused, true, () -> {})).isEqualTo(Welcome.ROOM);
+            assertThat(Greeting.send(url, unused, true, () -> {})).isEqualTo(Welcome.NO_ROOM);
             assertThat(asked).hasValue(2);
             assertThat(sources).hasSize(1).doesNotContain(0L);
         }

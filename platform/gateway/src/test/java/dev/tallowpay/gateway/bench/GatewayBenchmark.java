@@ -1,55 +1,44 @@
 package dev.tallowpay.gateway.bench;
 
-import dev.tallowpay.gateway.admission.Attempt;
-import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.Head;
-import dev.tallowpay.gateway.admission.Verdict;
-import dev.tallowpay.gateway.auth.TokenMint;
+import com.sun.management.ThreadMXBean;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.kit.Answer;
-import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Http1Wire;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Tls;
 import dev.tallowpay.gateway.kit.Wire;
-import dev.tallowpay.overload.Deadline;
-import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Flow;
-import dev.tallowpay.rpc.Reply;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The CPU that the HTTP edge spends on one checkout, kernel included, with nothing behind it. Every request has a
- * new token, key and trace. Run it with bench/gateway/run.
+ * The CPU that a gateway's threads spend on one checkout, kernel included, with nothing behind them. Run it with
+ * bench/gateway/run.
  *
- * <p>Arguments: any of {@code http1}, {@code tls}, {@code huffman}, {@code
- * refuse}, {@code parsed} or {@code unread} (refuse after parsing the body, or before checking the token), {@code
- * single} (one request at a time on each connection) and {@code reconnect} (a connection for each).
+ * <p>Arguments: any of {@code http1}, {@code tls}, {@code huffman}, {@code refuse}, {@code parsed} or {@code unread}
+ * (refuse after parsing the body, or before checking the token), {@code reconnect} (a connection for each request),
+ * {@code batch=N} (requests that each of six callers sends at once) and {@code rate=N} (a second; otherwise, flat out).
  */
 public final class GatewayBenchmark {
     private static final int CLIENTS = 6;
-    private static final int BATCH = 100;
+    private static final int RECORDED = 4_000;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final List<String> options;
     private final LongAdder answered = new LongAdder();
+    private final LongAdder waitedNanos = new LongAdder();
     private volatile boolean running = true;
+    private volatile boolean warm;
 
     private GatewayBenchmark(List<String> options) {
         this.options = options;
@@ -61,35 +50,17 @@ public final class GatewayBenchmark {
 
     private void run() throws Exception {
         Tls tls = options.contains("tls") ? new Tls() : null;
-        Verdict refusal = new Verdict(new Reply.Refused(Cause.STALLED), 1_500_000_000, "t".repeat(32));
-        Edge edge = new Edge() {
-            @Override
-            public void submit(Attempt attempt, Consumer<Verdict> done) {
-                done.accept(options.contains("refuse") ? refusal : TestGateway.receipt(attempt));
-            }
-
-            @Override
-            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-                return options.contains("unread");
-            }
-
-            @Override
-            public boolean turnAway(Head head, Consumer<Verdict> done) {
-                boolean early = options.contains("refuse") && !options.contains("parsed");
-                if (early) {
-                    done.accept(refusal);
-                }
-                return early;
-            }
-        };
-        try (TestGateway gateway = new TestGateway(edge, HttpLimits.DEFAULT, tls == null ? null : tls.server());
+        try (TestGateway gateway =
+                        new TestGateway(new StubEdge(options), HttpLimits.DEFAULT, tls == null ? null : tls.server());
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<?>> clients = new ArrayList<>();
             for (int i = 0; i < CLIENTS; i++) {
                 clients.add(threads.submit(() -> drive(gateway, tls)));
             }
-            Thread.sleep(6_000);
-            measure(gateway);
+            Thread.sleep(4_000);
+            warm = true;
+            Thread.sleep(number("rate", 0) == 0 ? 0 : 3_000);
+            measure(gateway.onLoop(() -> Thread.currentThread().getName()));
             running = false;
             for (Future<?> client : clients) {
                 client.get();
@@ -97,72 +68,82 @@ public final class GatewayBenchmark {
         }
     }
 
-    private void measure(TestGateway gateway) throws InterruptedException {
-        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long loop = gateway.onLoop(() -> Thread.currentThread().threadId());
+    private void measure(String loopName) throws InterruptedException {
+        long[] ids = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith(loopName))
+                .mapToLong(Thread::threadId)
+                .toArray();
         double[] micros = new double[5];
         long count = 0;
-        long allocated = -threads.getThreadAllocatedBytes(loop);
-        for (int second = 0; second < micros.length; second++) {
-            long cpu = threads.getThreadCpuTime(loop);
+        long allocated = -sum(THREADS.getThreadAllocatedBytes(ids));
+        waitedNanos.reset();
+        for (int i = 0; i < micros.length; i++) {
+            long cpu = sum(THREADS.getThreadCpuTime(ids));
             long before = answered.sum();
-            Thread.sleep(1_000);
+            Thread.sleep(500);
             long done = answered.sum() - before;
-            micros[second] = (threads.getThreadCpuTime(loop) - cpu) / 1e3 / done;
+            micros[i] = (sum(THREADS.getThreadCpuTime(ids)) - cpu) / 1e3 / done;
             count += done;
         }
-        allocated += threads.getThreadAllocatedBytes(loop);
+        allocated += sum(THREADS.getThreadAllocatedBytes(ids));
         Arrays.sort(micros);
         System.out.printf(
-                "%-28s %7.2f us CPU (%.2f to %.2f) %,8d bytes allocated %,9d requests/s%n",
-                options, micros[2], micros[0], micros[4], allocated / count, count / micros.length);
+                "%-40s %7.2f us CPU (%.2f to %.2f) %,6d bytes allocated %,9d requests/s %,6d us mean wait%n",
+                options,
+                micros[2],
+                micros[0],
+                micros[4],
+                allocated / count,
+                2 * count / micros.length,
+                waitedNanos.sum() / count / 1_000);
     }
 
     private boolean drive(TestGateway gateway, @Nullable Tls tls) throws IOException {
-        TokenMint mint = new TokenMint(Call.TOKEN_KEY);
         boolean reconnect = options.contains("reconnect");
-        int batch = reconnect || options.contains("single") ? 1 : BATCH;
+        int batch = number("batch", reconnect ? 1 : 200);
+        int rate = number("rate", 0);
+        long period = rate == 0 ? 0 : 1_000_000_000L * batch * CLIENTS / rate;
         while (running) {
             Socket socket = tls == null ? gateway.socket() : tls.over(gateway.socket());
             try (Wire wire = options.contains("http1")
                     ? new Http1Wire(socket)
                     : new Http2Wire(socket, options.contains("huffman"))) {
+                Recording requests = new Recording(wire, reconnect ? 1 : RECORDED, batch);
+                long next = System.nanoTime();
                 do {
-                    exchange(wire, mint, batch);
+                    exchange(wire, requests, batch);
+                    next = warm ? next + period : System.nanoTime();
+                    LockSupport.parkNanos(next - System.nanoTime());
                 } while (running && !reconnect);
             }
         }
         return true;
     }
 
-    private void exchange(Wire wire, TokenMint mint, int batch) throws IOException {
-        ByteArrayOutputStream requests = new ByteArrayOutputStream();
-        for (int i = 0; i < batch; i++) {
-            requests.write(wire.encode(checkout(mint)));
+    /** The first answer of each batch is checked. */
+    private void exchange(Wire wire, Recording requests, int batch) throws IOException {
+        long sentAt = System.nanoTime();
+        requests.sendBatch();
+        Answer answer = wire.read();
+        if (!answer.body().contains(options.contains("refuse") ? "\"status\":503" : "\"total\":2598")) {
+            throw new IllegalStateException("wrong answer: " + answer);
         }
-        wire.write(requests.toByteArray());
-        for (int i = 0; i < batch; i++) {
-            Answer answer = wire.read();
-            if (!answer.body().contains(options.contains("refuse") ? "\"status\":503" : "\"total\":2598")) {
-                throw new IllegalStateException("wrong answer: " + answer);
-            }
+        for (int i = 1; i < batch; i++) {
+            wire.skipAnswer();
         }
         answered.add(batch);
+        waitedNanos.add(batch * (System.nanoTime() - sentAt));
     }
 
-    private static Call checkout(TokenMint mint) {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        String key = new UUID(random.nextLong(), random.nextLong()).toString();
-        String token =
-                mint.mint("shopper:s" + random.nextInt(2_000_000), Instant.now().plusSeconds(3_600));
-        List<Map.Entry<String, String>> headers = List.of(
-                Map.entry("authorization", "Bearer " + token),
-                Map.entry("content-type", "application/json"),
-                Map.entry("idempotency-key", key),
-                Map.entry("traceparent", "00-" + key.replace("-", "") + "-b7ad6b7169203331-01"),
-                Map.entry("deadline-ms", "2000"),
-                Map.entry("attempt", "1"),
-                Map.entry("patience-ms", "30000"));
-        return new Call("POST", "/v1/checkouts", headers, new byte[0]).body(Call.CHECKOUT);
+    private int number(String name, int otherwise) {
+        return options.stream()
+                .filter(option -> option.startsWith(name + "="))
+                .mapToInt(option -> Integer.parseInt(option.substring(name.length() + 1)))
+                .findAny()
+                .orElse(otherwise);
+    }
+
+    private static long sum(long[] values) {
+        return Arrays.stream(values).sum();
     }
 }

@@ -130,6 +130,24 @@ public final class Http2Wire extends Wire {
         }
     }
 
+    /** The gateway adds nothing to our header table, so its answers need no decoding. */
+    @Override
+    public void skipAnswer() throws IOException {
+        for (boolean ended = false; !ended; ) {
+            int lengthAndType = in.readInt();
+            int flags = in.readUnsignedByte();
+            int stream = in.readInt();
+            byte type = (byte) lengthAndType;
+            if (type > Http2FrameTypes.HEADERS) {
+                onFrame(type, flags, stream, in.readNBytes(lengthAndType >>> 8));
+            } else {
+                in.skipNBytes(lengthAndType >>> 8);
+                unacknowledged += lengthAndType >>> 8;
+                ended = (flags & Http2Flags.END_STREAM) != 0;
+            }
+        }
+    }
+
     public Frame readFrame() throws IOException {
         int lengthAndType = in.readInt();
         int flags = in.readUnsignedByte();

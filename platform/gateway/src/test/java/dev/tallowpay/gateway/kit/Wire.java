@@ -25,6 +25,10 @@ public abstract class Wire implements AutoCloseable {
 
     public abstract Answer read() throws IOException;
 
+    public void skipAnswer() throws IOException {
+        read();
+    }
+
     /** The next answer, or nothing if the server has ended a request without one. */
     public Optional<Answer> readUnlessAbandoned() throws IOException {
         try {

@@ -33,6 +33,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
+      - alert: StoreFolderProblem
+        expr: tallowpay_store_folder_problem == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its data folder; 'tallowpay status' says why."
+      - alert: StoreDamaged
+        expr: tallowpay_store_damaged == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage on its disk, and is copying a peer's data."
       - alert: SettlementLagging
         expr: max by (group) (tallowpay_store_settlement_lag_seconds and on (instance) tallowpay_store_leader == 1) > 30
         for: 1m

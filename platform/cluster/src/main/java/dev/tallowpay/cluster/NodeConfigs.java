@@ -32,6 +32,7 @@ final class NodeConfigs {
                 .toList();
         folder.write(roster, RosterFile.format(peers));
         for (Slot slot : slots) {
+            StoreSeats.prepare(folder, slot);
             TierPlan plan = topology.tier(slot.tier());
             URI api = slot.publicUrl();
             NodeConfig config = new NodeConfig(
@@ -42,6 +43,7 @@ final class NodeConfigs {
                     topology.publicAdmin(),
                     api == null ? 0 : api.getPort(),
                     folder.dataDir(slot),
+                    StoreSeats.clusterId(folder),
                     folder.linkSecret(),
                     folder.tokenKey(),
                     folder.salt(),

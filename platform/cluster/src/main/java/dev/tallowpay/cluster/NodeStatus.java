@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -17,6 +18,15 @@ public record NodeStatus(Slot slot, OptionalLong pid, State state, JsonNode fact
         STARTING,
         READY,
         DRAINING
+    }
+
+    /** What keeps the node from its work until an operator acts. */
+    public Optional<String> problem() {
+        return Optional.ofNullable(facts.get("problem")).map(JsonNode::asText);
+    }
+
+    public boolean refusesItsFolder() {
+        return facts.path("role").asText().equals("refused");
     }
 
     /** Whether this is a store replica that leads its group. */

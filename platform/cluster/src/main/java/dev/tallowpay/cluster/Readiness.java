@@ -29,18 +29,21 @@ final class Readiness {
     private final long deadline;
     private final List<Slot> nodes;
     private int pauses;
+    private final FolderProblems problems;
 
     Readiness(Cluster cluster, Duration limit) {
         this.cluster = cluster;
         this.limit = limit;
         this.deadline = System.nanoTime() + limit.toNanos();
         this.nodes = cluster.localSlots().stream().filter(slot -> !slot.spare()).toList();
+        this.problems = new FolderProblems(cluster, nodes);
     }
 
     void await() {
         // Shards first: it is the cheaper question to repeat while hundreds of JVMs are starting.
         awaitShards();
         for (List<Slot> waiting = notReady(nodes); !waiting.isEmpty(); waiting = notReady(waiting)) {
+            problems.failIfAllHaveOne(waiting);
             pause("these nodes are still starting: "
                     + waiting.stream().limit(NAMES_SHOWN).map(Slot::name).toList());
         }
@@ -152,8 +155,10 @@ final class Readiness {
         if (++pauses % PAUSES_BETWEEN_COMPARISONS == 0) {
             requireHostsToAgree();
         }
+        problems.failIfAShardIsStuck();
         if (System.nanoTime() - deadline > 0) {
-            throw new ClusterException("not ready after " + limit.toSeconds() + " s; " + obstacle);
+            throw new ClusterException(
+                    "not ready after " + limit.toSeconds() + " s; " + obstacle + problems.lastSeen());
         }
         LockSupport.parkNanos(POLL.toNanos());
     }

@@ -15,6 +15,7 @@ final class Setup {
                                 + " is running with another topology; stop it with 'down' first, or launch single nodes with 'start'");
             }
             Secrets.provide(folder, processes);
+            StoreSeats.clusterId(folder);
             if (topology.tls()) {
                 Certificates.provide(folder, topology);
             }

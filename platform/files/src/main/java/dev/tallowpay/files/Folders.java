@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +27,14 @@ public final class Folders {
             Files.createDirectories(folder);
             sync(parent);
         }
+    }
+
+    /** Replaces a small file in one step that survives a loss of power. One writer at a time. */
+    public static void replace(Path file, byte[] contents) throws IOException {
+        Path draft = Files.write(file.resolveSibling(file.getFileName() + ".draft"), contents);
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(file.resolveSibling("."));
     }
 
     /** Deletes the folder with all that is in it, if it exists. Symbolic links are not followed. */

@@ -27,6 +27,7 @@ public record NodeConfig(
         boolean publicAdmin,
         int httpPort,
         Path dataDir,
+        long clusterId,
         Path linkSecret,
         Path tokenKey,
         Path salt,
@@ -51,6 +52,7 @@ public record NodeConfig(
         keys.setProperty("admin.public", Boolean.toString(publicAdmin));
         keys.setProperty("http.port", Integer.toString(httpPort));
         keys.setProperty("data", dataDir.toString());
+        keys.setProperty("cluster.id", Long.toString(clusterId));
         keys.setProperty("link.secret", linkSecret.toString());
         keys.setProperty("token.key", tokenKey.toString());
         keys.setProperty("salt", salt.toString());
@@ -87,6 +89,7 @@ public record NodeConfig(
                 Boolean.parseBoolean(get(keys, "admin.public")),
                 Integer.parseInt(get(keys, "http.port")),
                 Path.of(get(keys, "data")),
+                Long.parseLong(get(keys, "cluster.id")),
                 Path.of(get(keys, "link.secret")),
                 Path.of(get(keys, "token.key")),
                 Path.of(get(keys, "salt")),

@@ -110,7 +110,10 @@ final class RunningNode {
             case PRICING -> node -> PricingRole.start(node, membership.salt());
             case LEDGER -> node -> LedgerRole.start(node, config.openingCredit());
             case STORE ->
-                node -> StoreRole.start(node, assembly.store(config.dataDir()).with(BackgroundThreads::setApplying));
+                node -> StoreRole.start(
+                        node,
+                        config.clusterId(),
+                        assembly.store(config.dataDir()).with(BackgroundThreads::setApplying));
         };
     }
 

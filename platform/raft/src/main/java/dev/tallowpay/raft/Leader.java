@@ -2,6 +2,7 @@ package dev.tallowpay.raft;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.AppendReply;
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import java.util.List;
 
@@ -21,13 +22,13 @@ final class Leader {
 
     private long readRound;
 
-    Leader(Member member) {
+    Leader(Member member, long nonce) {
         log = member.log();
         int[] peers = member.config().peers();
         first = new Feed(member, peers[0]);
         second = new Feed(member, peers[1]);
         succession = new Succession(member, List.of(first, second));
-        openingIndex = append(ByteString.EMPTY);
+        openingIndex = append(Batch.newBuilder().setNonce(nonce | 1).build().toByteString());
     }
 
     long openingIndex() {

@@ -3,8 +3,11 @@ package dev.tallowpay.raft;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.Append;
 import dev.tallowpay.raft.wire.Canvass;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Raft {
     private final RaftLog log;
     private final Rejoin rejoin;
     private final Election election;
+    private final RandomGenerator random;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
 
@@ -39,11 +43,14 @@ public final class Raft {
      * Starts a replica.
      *
      * @param applied where the state machine stands; a log that does not contain it is dropped
+     * @param lineage what {@link #lineage} said once that state had been reached, or later
      * @param random must differ from one start to the next
      */
-    public Raft(RaftConfig config, Storage storage, Position applied, Host host, RandomGenerator random) {
+    public Raft(
+            RaftConfig config, Storage storage, Position applied, Lineage lineage, Host host, RandomGenerator random) {
+        this.random = random;
         log = new RaftLog(storage, host::nanos);
-        log.adopt(applied);
+        log.adopt(applied, lineage);
         member = new Member(config, random.nextLong(), log, new AwakeClock(host::nanos), host);
         rejoin = new Rejoin(member);
         election = new Election(member, rejoin, random);
@@ -106,7 +113,7 @@ public final class Raft {
             case VOTE -> {
                 long term = log.term();
                 if (election.onVote(message.getVote())) {
-                    leader = new Leader(member);
+                    leader = new Leader(member, random.nextLong());
                 } else if (log.term() > term) {
                     follower = null;
                 }
@@ -191,8 +198,30 @@ public final class Raft {
      * brought it must have passed through {@link #receive}: a replica that holds what a later term committed
      * must no longer answer the leader of an earlier one.
      */
-    public void restored(Position position) {
-        log.adopt(position);
+    public void restored(Position position, Lineage lineage) {
+        log.adopt(position, lineage);
+    }
+
+    /**
+     * Which history is committed here. The host keeps it beside the state machine, sends it with snapshots, and saves it
+     * before it drops any log. It is the same object until it changes, which is once an election.
+     */
+    public Lineage lineage() {
+        return log.lineage();
+    }
+
+    /** Whether the disk has been found to be this group's. Until then the host must not serve or label it. */
+    public boolean admitted() {
+        return rejoin.informed();
+    }
+
+    public Optional<Obstacle> obstacle() {
+        return rejoin.obstacle();
+    }
+
+    /** The replica that this one follows in the current term. */
+    public OptionalInt following() {
+        return follower == null ? OptionalInt.empty() : OptionalInt.of(follower.leader());
     }
 
     public State state() {

@@ -1,9 +1,12 @@
 package dev.tallowpay.raft;
 
+import dev.tallowpay.raft.wire.Ancestry;
 import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.raft.wire.Lineage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** The storage, and how much of it is durable and committed. Every change to the storage goes through here. */
 final class RaftLog {
@@ -13,6 +16,7 @@ final class RaftLog {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     private final Storage storage;
+    private final Marks marks;
     private final LongSupplier nanos;
     private final long[] recentSyncNanos = new long[3];
 
@@ -32,6 +36,7 @@ final class RaftLog {
     RaftLog(Storage storage, LongSupplier nanos) {
         this.storage = storage;
         this.nanos = nanos;
+        marks = new Marks(storage);
         durable = storage.last().index();
         durableBallot = storage.ballot();
     }
@@ -92,11 +97,19 @@ final class RaftLog {
         return storage.read(from, last().index(), maxBytes);
     }
 
-    /** Whether the log has never held anything but the empty entries that open terms. */
+    /** Whether the log has never held anything but the entries that open terms. */
     boolean blank() {
-        // The read stops at the first entry that has a payload.
         return base().index() == 0
-                && read(1, 1).stream().allMatch(entry -> entry.getPayload().isEmpty());
+                && LongStream.rangeClosed(1, last().index())
+                        .allMatch(index -> storage.termAt(index) != storage.termAt(index - 1));
+    }
+
+    Lineage lineage() {
+        return marks.lineage();
+    }
+
+    Ancestry ancestry() {
+        return marks.ancestry(at(commit), !blank());
     }
 
     boolean hasRoom() {
@@ -104,7 +117,11 @@ final class RaftLog {
     }
 
     void append(Entry entry) {
+        boolean opensTerm = entry.getTerm() != last().term();
         storage.append(entry);
+        if (opensTerm) {
+            marks.opened(last().index(), entry);
+        }
         unsyncedBytes += sizeOf(entry);
         dirty = true;
     }
@@ -118,18 +135,20 @@ final class RaftLog {
     }
 
     /** Takes note that the state machine durably holds everything up to the position. */
-    void adopt(Position applied) {
+    void adopt(Position applied, Lineage lineage) {
+        marks.learn(lineage);
         if (applied.index() < commit) {
             return;
         }
         if (!storage.contains(applied)) {
             endAt(applied, 0);
         }
-        commit = applied.index();
+        commitTo(applied.index());
     }
 
     private void endAt(Position position, long stillDurable) {
         storage.endAt(position);
+        marks.forgetAfter(stillDurable);
         durable = Math.min(durable, stillDurable);
         syncReaches = Math.min(syncReaches, stillDurable);
         dirty = true;
@@ -150,6 +169,7 @@ final class RaftLog {
 
     void commitTo(long index) {
         commit = Math.max(commit, index);
+        marks.committed(commit);
     }
 
     /** Starts a sync if one is needed and none is in flight, so changes made meanwhile share the next. */

@@ -7,6 +7,7 @@ import dev.tallowpay.raft.sim.MemoryLog;
 import dev.tallowpay.raft.wire.AppendReply;
 import dev.tallowpay.raft.wire.Canvass;
 import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.raft.wire.Report;
 import dev.tallowpay.raft.wire.Vote;
@@ -28,7 +29,13 @@ class RaftTest implements Host {
                 .setTerm(1)
                 .setPayload(ByteString.copyFromUtf8("old"))
                 .build());
-        raft = new Raft(new RaftConfig(0, 0, Witnesses.ALL), log, Position.ORIGIN, this, new SplittableRandom(1));
+        raft = new Raft(
+                new RaftConfig(0, 0, false, Witnesses.ALL),
+                log,
+                Position.ORIGIN,
+                Lineage.getDefaultInstance(),
+                this,
+                new SplittableRandom(1));
         raft.tick();
         incarnation = sent.getFirst().getInquiry().getIncarnation();
     }

@@ -1,33 +1,76 @@
 package dev.tallowpay.store;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.log.CorruptLogException;
 import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
-import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.store.folder.DamagedFolderException;
+import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.folder.ForeignFolderException;
+import dev.tallowpay.store.folder.Seat;
+import dev.tallowpay.store.replica.Bystander;
 import dev.tallowpay.store.replica.Replica;
+import dev.tallowpay.store.state.OtherShardException;
 import dev.tallowpay.store.state.RocksStateMachine;
+import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 
 /** Starts a store node: one replica of one shard, with its state in RocksDB. */
 public final class StoreRole {
+    private static final System.Logger LOG = System.getLogger(StoreRole.class.getName());
+
     private StoreRole() {}
 
-    /** Call on the loop. Throws if the data folder is in use, damaged, or another shard's. */
-    public static Role start(Node node, StoreSettings settings) {
+    /**
+     * Call on the loop. A folder that is another's is refused, and one that is damaged is rebuilt. Throws if the folder
+     * is in use, or the disk fails.
+     */
+    public static Role start(Node node, long cluster, StoreSettings settings) {
+        DataFolder folder =
+                new DataFolder(settings.dataDir(), Seat.of(cluster, node.self().index()));
         try {
-            Folders.create(settings.dataDir());
-            // First, because RocksDB's lock is what keeps a second process out of the folder.
-            StateMachine state = RocksStateMachine.open(
-                    settings.dataDir().resolve("state"),
-                    node.self().index() / Roster.REPLICAS,
-                    node.roster().shards(),
-                    node.metrics());
-            return Replica.start(node, settings, state, FileLog.SEGMENT_BYTES);
+            try {
+                return open(node, folder, settings);
+            } catch (IOException e) {
+                if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {
+                    return Bystander.start(node, folder.seat(), String.valueOf(e.getMessage()));
+                }
+                if (!(e instanceof CorruptLogException
+                        || e instanceof DamagedFolderException
+                        || StateFiles.isDamage(e))) {
+                    throw e;
+                }
+                LOG.log(
+                        Level.ERROR,
+                        "Rebuilding from the peers, and keeping the old data in {0} until then: {1}",
+                        folder.damaged(),
+                        e.getMessage());
+                folder.setAside();
+                return open(node, folder, settings);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    private static Role open(Node node, DataFolder folder, StoreSettings settings) throws IOException {
+        Folders.create(folder.dir());
+        folder.check();
+        // Before the log, because RocksDB's lock is what keeps a second process out of the folder.
+        DeferredRegistry metrics = new DeferredRegistry();
+        StateMachine state = RocksStateMachine.open(
+                folder.state(), folder.seat().shard(), node.roster().shards(), metrics);
+        try {
+            Role replica = Replica.start(node, folder, settings, state, FileLog.SEGMENT_BYTES);
+            metrics.moveTo(node.metrics());
+            return replica;
+        } catch (IOException e) {
+            state.close();
+            throw e;
         }
     }
 }

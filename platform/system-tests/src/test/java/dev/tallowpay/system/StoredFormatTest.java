@@ -21,24 +21,26 @@ class StoredFormatTest {
     @Test
     void dataFoldersInFormatOneGiveTheAnswersTheyGaveWhenWritten(@TempDir Path dir) throws IOException {
         Cluster control = Cluster.init(dir, Topology.load("tiny"));
-        Exchange[] exchanges;
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-1.zip"))) {
-            exchanges = new ObjectMapper()
-                    .readValue(Files.readAllBytes(zip.getPath(FormatSample.EXCHANGES)), Exchange[].class);
             for (Slot store : control.slots(Tier.STORE)) {
                 FormatSample.copyFiles(zip.getPath(store.name()), control.dataDir(store));
             }
-        }
-        assertThat(exchanges).hasSizeGreaterThan(100);
-
-        try (TestCluster cluster = TestCluster.up(control)) {
-            for (Exchange then : exchanges) {
-                TestCluster.Answer now = cluster.write(then.subject(), then.request(), then.key(), then.body());
-                assertThat(now.status()).as("%s", then).isEqualTo(then.status());
-                assertThat(now.replayed()).as("%s", then).isEqualTo(!then.key().isEmpty());
-                // Later versions may add fields.
-                assertThat(now.body().properties()).containsAll(then.answer().properties());
+            try (TestCluster cluster = TestCluster.up(control)) {
+                assertSameAnswers(cluster, zip);
             }
+        }
+    }
+
+    static void assertSameAnswers(TestCluster cluster, FileSystem sample) throws IOException {
+        Exchange[] exchanges = new ObjectMapper()
+                .readValue(Files.readAllBytes(sample.getPath(FormatSample.EXCHANGES)), Exchange[].class);
+        assertThat(exchanges).hasSizeGreaterThan(100);
+        for (Exchange then : exchanges) {
+            TestCluster.Answer now = cluster.write(then.subject(), then.request(), then.key(), then.body());
+            assertThat(now.status()).as("%s", then).isEqualTo(then.status());
+            assertThat(now.replayed()).as("%s", then).isEqualTo(!then.key().isEmpty());
+            // Later versions may add fields.
+            assertThat(now.body().properties()).containsAll(then.answer().properties());
         }
     }
 }

@@ -27,7 +27,7 @@ public final class Fence {
         return batch.setLogTimeMicros(clock.microsAt(nanos.getAsLong())).build().toByteString();
     }
 
-    /** The empty entry that opens a term is a batch with no commands, at time zero. */
+    /** The entry that opens a term is a batch with no commands, at time zero. */
     public static Batch open(ByteString payload) {
         try {
             return Batch.parseFrom(payload);

@@ -8,6 +8,7 @@ import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.log.LogFormat.RecordType;
 import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import java.util.concurrent.Executor;
  */
 public final class FileLog implements Storage, AutoCloseable {
     public static final int SEGMENT_BYTES = 16 << 20;
+
+    private static final System.Logger LOG = System.getLogger(FileLog.class.getName());
 
     /** Bounds the index's memory when entries are tiny. */
     private static final int SEGMENT_ENTRIES = 1 << 15;
@@ -42,6 +45,8 @@ public final class FileLog implements Storage, AutoCloseable {
     private long writingThrough;
     /** The newest segment that has something on the disk. */
     private long durableSegment;
+
+    private long condemnedThrough;
 
     private FileLog(Path folder, int segmentBytes, Disk disk, Executor owner, LogIndex index) {
         this.folder = folder;
@@ -174,11 +179,31 @@ public final class FileLog implements Storage, AutoCloseable {
     public void compact(long through, int keep) {
         Segment oldest = index.segments().peekFirst();
         if (oldest != null
-                && index.segments().size() > keep
+                && (index.segments().size() > keep || oldest.number() <= condemnedThrough)
                 && oldest.number() < durableSegment
                 && (oldest.count() == 0 || oldest.lastIndex() <= through)) {
             writer.deleteThrough(index.dropOldest());
         }
+    }
+
+    /** The files that take no more writes. Any thread may ask. */
+    public List<Path> finishedSegments() throws IOException {
+        List<Long> numbers = Recovery.segmentNumbers(folder);
+        return numbers.stream()
+                .filter(number -> number < numbers.getLast())
+                .map(number -> new Segment(folder, number).file())
+                .toList();
+    }
+
+    /** Checks every byte of a finished segment. */
+    public static void verify(Path segment) throws IOException {
+        Recovery.verify(segment);
+    }
+
+    /** Has {@link #compact} drop a damaged segment as soon as its entries are not needed, however few are left. */
+    public void condemn(Path segment) {
+        LOG.log(Level.ERROR, "{0} is damaged, and will be dropped once the state holds its entries", segment);
+        condemnedThrough = Math.max(condemnedThrough, Recovery.numberOf(segment));
     }
 
     public long bytes() {

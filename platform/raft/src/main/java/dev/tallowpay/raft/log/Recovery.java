@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -39,11 +40,44 @@ final class Recovery {
         return recovery.index;
     }
 
-    private static List<Long> segmentNumbers(Path folder) throws IOException {
+    /** Holds a segment that takes no more writes against its checksums. */
+    static void verify(Path segment) throws IOException {
+        try (FileChannel channel = FileChannel.open(segment, READ);
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer();
+            for (int at = 0; at == 0 || at < file.limit(); at = LogFormat.frameEnd(file, at)) {
+                if (!LogFormat.frameStartsAt(file, numberOf(segment), at)
+                        || records(file, at).isEmpty()) {
+                    throw new CorruptLogException(segment, "bad frame at byte " + at);
+                }
+            }
+        }
+    }
+
+    /** The records of the frame that starts here, unless one is bad. */
+    private static Optional<List<LogFormat.Stored>> records(ByteBuffer file, int start) {
+        List<LogFormat.Stored> records = new ArrayList<>();
+        int end = LogFormat.frameEnd(file, start);
+        for (int at = start + LogFormat.FRAME_HEADER_BYTES;
+                at < end;
+                at += records.getLast().bytes()) {
+            if (!LogFormat.recordIntact(file, at)) {
+                return Optional.empty();
+            }
+            records.add(LogFormat.record(file, at));
+        }
+        return Optional.of(records);
+    }
+
+    static long numberOf(Path segment) {
+        return Long.parseLong(segment.getFileName().toString(), 0, 16, 10);
+    }
+
+    static List<Long> segmentNumbers(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches("\\d{16}\\.log"))
-                    .map(name -> Long.parseLong(name, 0, 16, 10))
+            return files.filter(file -> file.getFileName().toString().matches("\\d{16}\\.log"))
+                    .map(Recovery::numberOf)
                     .sorted()
                     .toList();
         }
@@ -81,15 +115,12 @@ final class Recovery {
                         + ", but this build reads only format " + LogFormat.VERSION);
             }
             int end = LogFormat.frameEnd(file, start);
-            List<LogFormat.Stored> records = new ArrayList<>();
+            Optional<List<LogFormat.Stored>> records = records(file, start);
             int offset = start + LogFormat.FRAME_HEADER_BYTES;
-            for (int at = offset; at < end; at += records.getLast().bytes()) {
-                if (!LogFormat.recordIntact(file, at)) {
-                    return;
-                }
-                records.add(LogFormat.record(file, at));
+            if (records.isEmpty()) {
+                return;
             }
-            for (LogFormat.Stored stored : records) {
+            for (LogFormat.Stored stored : records.get()) {
                 replay(segment, stored, offset);
                 offset += stored.bytes();
             }

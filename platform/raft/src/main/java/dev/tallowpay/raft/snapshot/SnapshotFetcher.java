@@ -44,14 +44,16 @@ public final class SnapshotFetcher implements AutoCloseable {
 
     private final Path folder;
     private final BiConsumer<Integer, ChunkRequest> peers;
+    private final FileCheck check;
     private final Installer installer;
     private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(4);
 
     private @Nullable Thread thread;
     private volatile int wantedSource;
 
-    /** Both callbacks run on the transfer's thread. */
-    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, Installer installer) {
+    /** The callbacks run on the transfer's thread. */
+    public SnapshotFetcher(Path folder, BiConsumer<Integer, ChunkRequest> peers, FileCheck check, Installer installer) {
+        this.check = check;
         this.folder = folder;
         this.peers = peers;
         this.installer = installer;
@@ -121,6 +123,7 @@ public final class SnapshotFetcher implements AutoCloseable {
                 }
                 Thread.sleep(Duration.ofSeconds(chunk.getData().size()).dividedBy(BYTES_PER_SECOND));
                 if (chunk.getEndsFile()) {
+                    check.verify(file);
                     return chunk;
                 }
                 chunk = ask(source, request.setOffset(length).build());

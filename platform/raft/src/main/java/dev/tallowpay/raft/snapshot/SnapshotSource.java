@@ -38,6 +38,7 @@ public final class SnapshotSource implements AutoCloseable {
 
     private final Path folder;
     private final Checkpointer checkpointer;
+    private final FileCheck check;
     private final Consumer<Chunk> peer;
     /** A request that does not fit is dropped, and the peer repeats it. */
     private final BlockingQueue<ChunkRequest> requests = new ArrayBlockingQueue<>(2);
@@ -46,7 +47,8 @@ public final class SnapshotSource implements AutoCloseable {
     private volatile long neededAfter = Long.MAX_VALUE;
 
     /** {@code peer} is called on the transfer's thread. */
-    public SnapshotSource(Path folder, Checkpointer checkpointer, Consumer<Chunk> peer) {
+    public SnapshotSource(Path folder, Checkpointer checkpointer, FileCheck check, Consumer<Chunk> peer) {
+        this.check = check;
         this.folder = folder;
         this.checkpointer = checkpointer;
         this.peer = peer;
@@ -105,6 +107,9 @@ public final class SnapshotSource implements AutoCloseable {
 
     private Chunk read(List<Path> files, ChunkRequest request) throws IOException {
         Path path = files.get(request.getFile());
+        if (request.getOffset() == 0) {
+            check.verify(path);
+        }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long left = file.length() - request.getOffset();
             byte[] bytes = new byte[(int) Math.min(left, CHUNK_BYTES)];

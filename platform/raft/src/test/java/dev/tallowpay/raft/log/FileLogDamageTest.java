@@ -85,7 +85,7 @@ class FileLogDamageTest {
 
             assertThatThrownBy(fixture::open)
                     .isInstanceOf(CorruptLogException.class)
-                    .hasMessageContaining("rebuilt");
+                    .hasMessageContaining("the log is damaged");
             assertThat(firstFile()).hasBinaryContent(damaged);
         }
     }

@@ -23,6 +23,7 @@ final class Group {
 
     private boolean clientsActive = true;
     private double pausesInAppend;
+    private boolean hideAncestry;
     private long snapshots;
     private Consumer<Letter> eavesdropper = _ -> {};
 
@@ -32,7 +33,7 @@ final class Group {
         network = new Network(world);
         this.clockSkew = clockSkew;
         for (int self = 0; self < RaftConfig.REPLICAS; self++) {
-            machines.add(new Machine(this, new RaftConfig(self, PREFERRED, witnessesOf.apply(self))));
+            machines.add(new Machine(this, self, witnessesOf.apply(self)));
         }
         machines.forEach(Machine::backUp);
         machines.forEach(Machine::start);
@@ -62,10 +63,22 @@ final class Group {
         world.after(world.between(1, 40), this::request);
     }
 
-    boolean send(Letter letter) {
+    /** Takes the check of identity out: no report says which history its sender holds. */
+    void hideAncestry() {
+        hideAncestry = true;
+    }
+
+    boolean send(Letter sent) {
+        Letter letter = hideAncestry && sent.message().hasReport() ? withoutAncestry(sent) : sent;
         judge.sent(letter);
         eavesdropper.accept(letter);
         return resend(letter);
+    }
+
+    private static Letter withoutAncestry(Letter letter) {
+        Message.Builder message = letter.message().toBuilder();
+        message.getReportBuilder().clearAncestry();
+        return new Letter(letter.from(), letter.to(), message.build());
     }
 
     boolean resend(Letter letter) {

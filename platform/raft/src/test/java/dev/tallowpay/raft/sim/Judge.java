@@ -27,6 +27,12 @@ final class Judge {
     private long lastObserved;
     private long commands;
     private long reads;
+    private boolean lookingAway;
+
+    /** For a group that only supplies disks, and may begin in the middle of a history. */
+    void lookAway() {
+        lookingAway = true;
+    }
 
     long nextCommand() {
         return ++commands;
@@ -55,6 +61,9 @@ final class Judge {
     }
 
     void applied(AppState before, Batch batch, AppState after) {
+        if (lookingAway) {
+            return;
+        }
         int index = (int) after.position().index();
         if (index < history.size()) {
             require(

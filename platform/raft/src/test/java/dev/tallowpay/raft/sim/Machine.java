@@ -1,33 +1,40 @@
 package dev.tallowpay.raft.sim;
 
+import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.Witnesses;
+import dev.tallowpay.raft.wire.Lineage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: the disk, its old copies, and the faults that are acting on them. */
 final class Machine {
-    private record Backup(MemoryLog log, AppState state) {}
-
     private final Group group;
     private final World world;
-    private final RaftConfig config;
-    private final List<Backup> backups = new ArrayList<>();
+    private final int self;
+    private final Witnesses witnesses;
+    private final List<Image> backups = new ArrayList<>();
 
     private MemoryLog platter = new MemoryLog();
     private AppState savedState = AppState.EMPTY;
+    private Lineage savedLineage = Lineage.getDefaultInstance();
+    private boolean mayBegin = true;
     private @Nullable Server server;
     private int starts;
     private boolean diskLost;
+    private boolean foreign;
     private long frozenUntil;
     private long diskStalledUntil;
     private long diskDelayNanos;
 
-    Machine(Group group, RaftConfig config) {
+    Machine(Group group, int self, Witnesses witnesses) {
         this.group = group;
-        this.config = config;
+        this.self = self;
+        this.witnesses = witnesses;
         world = group.world();
     }
 
@@ -45,7 +52,8 @@ final class Machine {
             frozenUntil = 0;
             Server[] started = new Server[1];
             SimLog log = new SimLog(platter, done -> world.after(syncNanos(), () -> run(started[0], done)));
-            started[0] = new Server(group, this, config, config.self() + "." + ++starts, log, savedState);
+            RaftConfig config = new RaftConfig(self, Group.PREFERRED, mayBegin, witnesses);
+            started[0] = new Server(group, this, config, self + "." + ++starts, log, savedState, savedLineage);
             server = started[0];
             server.start();
         }
@@ -96,33 +104,56 @@ final class Machine {
         return Math.max(0, diskStalledUntil - world.nanos()) + diskDelayNanos + world.between(0.2, 3);
     }
 
-    void saveState(AppState state) {
+    void saveState(AppState state, Lineage lineage) {
         savedState = state;
+        savedLineage = lineage;
+    }
+
+    Image image() {
+        return new Image(new MemoryLog(platter), savedState, savedLineage, mayBegin);
     }
 
     void backUp() {
-        backups.add(new Backup(new MemoryLog(platter), savedState));
+        if (!foreign) {
+            backups.add(image());
+        }
     }
 
     void wipe() {
-        replaceDisk(new MemoryLog(), AppState.EMPTY);
+        replaceDisk(Image.empty(false));
     }
 
     /** Half the time, the log and the state come from different backups. */
     void rollBack() {
-        Backup backup = anyBackup();
-        replaceDisk(new MemoryLog(backup.log()), (world.chance(0.5) ? backup : anyBackup()).state());
+        Image backup = anyBackup();
+        replaceDisk(backup.withStateOf(world.chance(0.5) ? backup : anyBackup()));
     }
 
-    private Backup anyBackup() {
+    private Image anyBackup() {
         return backups.get(world.random().nextInt(backups.size()));
     }
 
-    private void replaceDisk(MemoryLog log, AppState state) {
+    void mountForeign(Image disk) {
+        replaceDisk(disk);
+        foreign = true;
+    }
+
+    /** Whether it has a foreign disk, and has said so. */
+    boolean refusesItsDisk() {
+        return foreign && server != null && server.raft().obstacle().equals(Optional.of(Obstacle.STRANGER));
+    }
+
+    boolean foreign() {
+        return foreign;
+    }
+
+    void replaceDisk(Image disk) {
         crash();
-        platter = log;
-        savedState = state;
+        platter = new MemoryLog(disk.log());
+        saveState(disk.state(), disk.lineage());
+        mayBegin = disk.mayBegin();
         diskLost = true;
+        foreign = false;
     }
 
     /** The rule's assumption: another disk may be lost only while this holds. */

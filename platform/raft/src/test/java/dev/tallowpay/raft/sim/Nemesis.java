@@ -16,7 +16,9 @@ final class Nemesis {
     private final World world;
     private final List<Runnable> faults = new ArrayList<>();
     private final List<Group.Letter> recorded = new ArrayList<>();
+    private final ForeignDisks foreignDisks;
     private long disksLost;
+    private long disksRefused;
     /** The chance that a vote, or a new leader's first messages, set off a fault at once. */
     private double ambush;
     /** The chance that an old message is delivered again when a replica asks for reports or votes. */
@@ -26,8 +28,9 @@ final class Nemesis {
     private long lastTerm;
     private int lettersInTerm;
 
-    Nemesis(Group group) {
+    Nemesis(Group group, boolean mountsForeignDisks) {
         this.group = group;
+        foreignDisks = new ForeignDisks(group);
         world = group.world();
         List<Runnable> all = List.of(
                 () -> restartLater(victim()),
@@ -47,6 +50,9 @@ final class Nemesis {
                 () -> loseDisk(false));
         while (faults.size() < 2) {
             all.stream().filter(fault -> world.chance(0.6)).forEach(faults::add);
+        }
+        if (mountsForeignDisks) {
+            faults.add(this::mountForeignDisk);
         }
         ambush = world.chance(0.3) ? 0 : world.random().nextDouble(0.25);
         echo = world.chance(0.5) ? 0 : world.random().nextDouble(0.3);
@@ -86,6 +92,10 @@ final class Nemesis {
 
     long disksLost() {
         return disksLost;
+    }
+
+    long disksRefused() {
+        return disksRefused;
     }
 
     void strike(int times) {
@@ -134,9 +144,37 @@ final class Nemesis {
         world.after(world.between(50, 3_000), group.network()::heal);
     }
 
+    private boolean mayLoseTheDiskOf(Machine victim) {
+        return group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound());
+    }
+
+    private void mountForeignDisk() {
+        Machine victim = victim();
+        if (mayLoseTheDiskOf(victim) && !victim.foreign()) {
+            foreignDisks.drawFor(victim).ifPresent(disk -> {
+                victim.mountForeign(disk);
+                restartLater(victim);
+                emptyOnceRefused(victim);
+            });
+        }
+    }
+
+    /** As an operator would, but only when told to. */
+    private void emptyOnceRefused(Machine machine) {
+        world.after(world.between(100, 2_000), () -> {
+            if (machine.refusesItsDisk()) {
+                disksRefused++;
+                machine.wipe();
+                machine.start();
+            } else if (machine.foreign()) {
+                emptyOnceRefused(machine);
+            }
+        });
+    }
+
     private void loseDisk(boolean wipe) {
         Machine victim = victim();
-        if (group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound())) {
+        if (mayLoseTheDiskOf(victim)) {
             disksLost++;
             if (wipe) {
                 victim.wipe();

@@ -1,10 +1,13 @@
 package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.Host;
+import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
+import java.util.Optional;
 
 /** One run of one replica's process: the real core, hosted as the store hosts it, on a clock of its own. */
 final class Server implements Host {
@@ -22,7 +25,7 @@ final class Server implements Host {
     private boolean turnEnding;
     private boolean fetching;
 
-    Server(Group group, Machine machine, RaftConfig config, String name, SimLog log, AppState state) {
+    Server(Group group, Machine machine, RaftConfig config, String name, SimLog log, AppState state, Lineage lineage) {
         this.group = group;
         this.machine = machine;
         this.name = name;
@@ -31,7 +34,8 @@ final class Server implements Host {
         self = config.self();
         clockRate = 1 + group.clockSkew() * world.random().nextDouble(-1, 1);
         clockOffset = world.random().nextLong();
-        raft = new Raft(config, log, state.position(), this, world.random().split());
+        raft = new Raft(
+                config, log, state.position(), lineage, this, world.random().split());
         application = new Application(group.judge(), raft, log, this::nanos, state);
     }
 
@@ -63,7 +67,7 @@ final class Server implements Host {
     private void checkpointLater() {
         later(world.between(100, 8_000), () -> {
             AppState state = application.state();
-            machine.saveState(state);
+            machine.saveState(state, raft.lineage());
             long through = Math.min(state.position().index(), raft.neededAfter())
                     - world.random().nextInt(40);
             if (through > log.base().index()) {
@@ -90,6 +94,9 @@ final class Server implements Host {
 
     private void endTurn() {
         raft.flush();
+        Judge.require(
+                machine.foreign() || !raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
+                "a replica refused its own disk");
         if (raft.state() == Raft.State.LEADER) {
             group.judge().leads(raft.term(), name);
         }
@@ -123,7 +130,11 @@ final class Server implements Host {
                         self,
                         source,
                         () -> group.machine(source).deliver(peer -> {
+                            if (!peer.raft.admitted()) {
+                                return;
+                            }
                             AppState state = peer.application.state();
+                            Lineage lineage = peer.raft.lineage();
                             Message chunk = Message.newBuilder()
                                     .setTerm(peer.raft.term())
                                     .build();
@@ -133,17 +144,17 @@ final class Server implements Host {
                                             self,
                                             () -> machine.run(this, () -> {
                                                 raft.receive(source, chunk);
-                                                later(world.between(1, 200), () -> install(state));
+                                                later(world.between(1, 200), () -> install(state, lineage));
                                             }));
                         }));
     }
 
-    private void install(AppState state) {
+    private void install(AppState state, Lineage lineage) {
         if (state.position().index() > application.state().position().index()) {
             group.countSnapshot();
-            machine.saveState(state);
+            machine.saveState(state, lineage);
             application.restore(state);
-            raft.restored(state.position());
+            raft.restored(state.position(), lineage);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -23,6 +24,7 @@ class SimulationTest {
             long fenced,
             long elections,
             long disksLost,
+            long disksRefused,
             long snapshots) {
         boolean lostAWrite() {
             return failure.contains(Judge.LOST_WRITE);
@@ -68,6 +70,38 @@ class SimulationTest {
     }
 
     @Test
+    void aForeignDiskIsRefusedAndLosesNothing() {
+        List<Run> runs = runWithForeignDisks(FIRST_SEED, SEEDS / 2, _ -> {});
+
+        assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
+                .isEmpty();
+        assertThat(total(runs, Run::disksRefused)).isGreaterThan(runs.size());
+        System.out.printf("%d seeds: %d foreign disks refused%n", runs.size(), total(runs, Run::disksRefused));
+    }
+
+    @Test
+    void withoutTheCheckOfIdentityAForeignDiskLosesAnAcknowledgedWrite() {
+        List<Run> runs = runWithForeignDisks(0, 300, Group::hideAncestry);
+
+        long lost = runs.stream().filter(Run::lostAWrite).count();
+        long failed = runs.stream().filter(run -> !run.failure().isEmpty()).count();
+        System.out.printf(
+                "no identity: %d of %d seeds fail, %d by losing an acknowledged write%n", failed, runs.size(), lost);
+        assertThat(lost).isPositive();
+    }
+
+    private static List<Run> runWithForeignDisks(long first, long seeds, Consumer<Group> change) {
+        return LongStream.range(first, first + seeds)
+                .parallel()
+                .mapToObj(seed -> {
+                    Group group = group(seed, self -> Witnesses.ALL);
+                    change.accept(group);
+                    return run(seed, group, new Nemesis(group, true));
+                })
+                .toList();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         assertThat(run(7, self -> Witnesses.ALL)).isEqualTo(run(7, self -> Witnesses.ALL));
     }
@@ -91,8 +125,15 @@ class SimulationTest {
     }
 
     private static Run run(long seed, IntFunction<Witnesses> witnesses) {
-        Group group = new Group(seed, seed % 2 == 0 ? 0 : 0.3, witnesses);
-        Nemesis nemesis = new Nemesis(group);
+        Group group = group(seed, witnesses);
+        return run(seed, group, new Nemesis(group, false));
+    }
+
+    private static Group group(long seed, IntFunction<Witnesses> witnesses) {
+        return new Group(seed, seed % 2 == 0 ? 0 : 0.3, witnesses);
+    }
+
+    private static Run run(long seed, Group group, Nemesis nemesis) {
         Judge judge = group.judge();
         String failure = "";
         try {
@@ -113,6 +154,7 @@ class SimulationTest {
                 judge.fenced(),
                 judge.elections(),
                 nemesis.disksLost(),
+                nemesis.disksRefused(),
                 group.snapshots());
     }
 }

@@ -57,9 +57,10 @@ class SnapshotTransferTest {
                             checkpoints.incrementAndGet();
                             return writeFiles(target);
                         },
+                        _ -> {},
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
-                        folder.resolve("in"), (_, request) -> source.onRequest(request), (fetched, index) -> {
+                        folder.resolve("in"), (_, request) -> source.onRequest(request), _ -> {}, (fetched, index) -> {
                             move(fetched, state);
                             installed.complete(index);
                         })) {

@@ -2,14 +2,18 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.snapshot.FileCheck;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.ApplyPriority;
+import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.state.StorageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,10 +29,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** The thread that owns the state machine. It does what it is given in order; any thread may give it work. */
+/**
+ * The thread that owns the state machine. It does what it is given in order; any thread may give it work. Once the
+ * state is known to be damaged, it is left alone until a peer's replaces it. The log goes on meanwhile.
+ */
 final class Applier {
+    private static final System.Logger LOG = System.getLogger(Applier.class.getName());
+
+    private static final Reply DAMAGED = new Reply.Refused(Cause.UNAVAILABLE);
     private static final Reply FENCED = new Reply.Refused(Cause.EXPIRED);
-    private static final Reply IN_SNAPSHOT = new Reply.Unknown(Cause.UNAVAILABLE);
+    private static final Reply APPLIED_ELSEWHERE = new Reply.Unknown(Cause.UNAVAILABLE);
     private static final Reply NO_ROOM = new Reply.Refused(Cause.OVERLOADED);
 
     /** For the reads of one job. The backlog counts only requests, whose answers can be a thousand times as long. */
@@ -45,6 +55,7 @@ final class Applier {
     record Progress(Position applied, long timeMillis, long durableIndex, boolean hasRoom) {}
 
     private final StateMachine state;
+    private final Custody custody;
     private final ApplyPriority priority;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
@@ -60,10 +71,17 @@ final class Applier {
     private volatile Progress progress;
     private volatile Map<String, Object> status = Map.of();
     private volatile boolean closing;
+    private volatile boolean damaged;
+    /** The damage was met in the middle of some work, which must not be made durable. */
+    private boolean torn;
+    /** The last entry that was given, whether or not it could be applied. */
+    private long givenThrough;
+
     private boolean closed;
     private boolean failed;
 
-    Applier(StateMachine state, ApplyPriority priority) {
+    Applier(StateMachine state, Custody custody, ApplyPriority priority) {
+        this.custody = custody;
         this.priority = priority;
         this.state = state;
         progress = progressOf(state, true);
@@ -81,14 +99,49 @@ final class Applier {
     void submit(List<Committed> entries, List<Request> reads, long logTimeMillis, Consumer<List<Reply>> done) {
         execute(() -> {
             List<Reply> replies = new ArrayList<>();
+            unlessDamaged(() -> {
+                entries.forEach(committed -> apply(committed, replies));
+                answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
+                progress = progressOf(state, progress.hasRoom());
+            });
+            int writes = 0;
             for (Committed committed : entries) {
-                apply(committed, replies);
+                givenThrough = committed.index();
+                writes += committed.requests().size();
             }
-            long now = Math.max(logTimeMillis, state.appliedTimeMillis());
-            answer(reads, now, replies);
-            progress = progressOf(state, progress.hasRoom());
+            while (replies.size() < writes + reads.size()) {
+                replies.add(replies.size() < writes ? APPLIED_ELSEWHERE : DAMAGED);
+            }
             done.accept(replies);
         });
+    }
+
+    private void unlessDamaged(Runnable work) {
+        try {
+            if (!damaged) {
+                work.run();
+            }
+        } catch (StorageException e) {
+            if (!StateFiles.isDamage(e)) {
+                throw e;
+            }
+            torn = true;
+            markDamaged(e);
+        }
+    }
+
+    boolean damaged() {
+        return damaged;
+    }
+
+    void reportDamage(IOException finding) {
+        execute(() -> markDamaged(finding));
+    }
+
+    private void markDamaged(Exception finding) {
+        LOG.log(Level.ERROR, "The state is damaged, and will be replaced by a peer''s: {0}", finding.getMessage());
+        damaged = true;
+        withoutRoom();
     }
 
     private void answer(List<Request> reads, long logTimeMillis, List<Reply> replies) {
@@ -107,7 +160,7 @@ final class Applier {
     private void apply(Committed committed, List<Reply> replies) {
         int waiting = committed.requests().size();
         if (committed.index() <= state.appliedIndex()) {
-            replies.addAll(Collections.nCopies(waiting, IN_SNAPSHOT));
+            replies.addAll(Collections.nCopies(waiting, APPLIED_ELSEWHERE));
             return;
         }
         Batch batch = Fence.open(committed.entry().getPayload());
@@ -134,15 +187,45 @@ final class Applier {
         if (upkeepQueued.compareAndSet(false, true)) {
             execute(() -> {
                 upkeepQueued.set(false);
-                progress = progressOf(state, state.maintain());
-                status = state.status();
+                custody.save();
+                unlessDamaged(() -> {
+                    progress = progressOf(state, state.maintain());
+                    status = state.status();
+                });
             });
         }
     }
 
     /** Blocks until the checkpoint is written, and returns its index. */
     long checkpoint(Path folder) throws IOException {
-        return await(() -> state.checkpoint(folder));
+        long index = await(() -> sound().checkpoint(folder));
+        verifyOwn(StateFiles::verifyListing, folder);
+        custody.stamp(folder);
+        return index;
+    }
+
+    /** Checks what was made from the state's own files, on the caller's thread. */
+    void verifyOwn(FileCheck check, Path path) throws IOException {
+        try {
+            check.verify(path);
+        } catch (IOException e) {
+            if (StateFiles.isDamage(e)) {
+                reportDamage(e);
+            }
+            throw e;
+        }
+    }
+
+    /** Blocks. */
+    List<Path> files() throws IOException {
+        return await(() -> sound().files());
+    }
+
+    private StateMachine sound() throws IOException {
+        if (damaged) {
+            throw new IOException("the state is damaged");
+        }
+        return state;
     }
 
     /**
@@ -151,8 +234,14 @@ final class Applier {
      */
     void restore(Path folder, long index, Consumer<Position> done) throws IOException {
         await(() -> {
-            if (index > state.appliedIndex()) {
+            if (damaged && index < Math.max(givenThrough, state.appliedIndex())) {
+                throw new IOException("it is older than the damaged state");
+            }
+            if (damaged || index > state.appliedIndex()) {
                 state.restore(folder, this::mayWaitForTheDisk);
+                custody.replaced();
+                damaged = false;
+                torn = false;
             }
             progress = progressOf(state, true);
             done.accept(progress.applied());
@@ -161,8 +250,12 @@ final class Applier {
     }
 
     private boolean mayWaitForTheDisk() {
-        progress = new Progress(progress.applied(), progress.timeMillis(), progress.durableIndex(), false);
+        withoutRoom();
         return !closing;
+    }
+
+    private void withoutRoom() {
+        progress = new Progress(progress.applied(), progress.timeMillis(), progress.durableIndex(), false);
     }
 
     /** Work given after this is dropped. */
@@ -170,19 +263,22 @@ final class Applier {
         closing = true;
         execute(() -> {
             closed = true;
-            state.close();
+            custody.save();
+            if (!torn) {
+                state.close();
+            }
             done.run();
         });
     }
 
     /** Work that leaves the state as it was if the disk fails it. */
-    private interface DiskWork {
-        long run() throws IOException;
+    private interface DiskWork<T> {
+        T run() throws IOException;
     }
 
     /** The wait can be interrupted, because after a close the work is never done. */
-    private long await(DiskWork work) throws IOException {
-        CompletableFuture<Long> result = new CompletableFuture<>();
+    private <T> T await(DiskWork<T> work) throws IOException {
+        CompletableFuture<T> result = new CompletableFuture<>();
         execute(() -> {
             try {
                 result.complete(work.run());

@@ -1,25 +1,29 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Host;
+import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.log.FileLog;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,9 @@ public final class Replica implements Role {
     private final Node node;
     private final Loop loop;
     private final Peers peers;
+    private final DataFolder folder;
+    private final Custody custody;
+    private final Scrub scrub;
     private final FileLog log;
     private final Applier applier;
     private final CatchUp catchUp;
@@ -60,23 +67,30 @@ public final class Replica implements Role {
 
     private Raft.State role = Raft.State.REJOINING;
     private Standing standing = Standing.STANDBY;
+    private String problem = "";
     private long ticks;
     private boolean ticked;
     private boolean advanceDue;
     private @Nullable Stopping stopping;
     private boolean closed;
 
-    private Replica(Node node, StoreSettings settings, StateMachine state, int segmentBytes) throws IOException {
+    private Replica(Node node, DataFolder folder, StoreSettings settings, StateMachine state, int segmentBytes)
+            throws IOException {
         this.node = node;
         loop = node.loop();
-        peers = new Peers(node);
-        log = FileLog.open(settings.dataDir().resolve("log"), segmentBytes, settings.disk(), this::post);
-        applier = new Applier(state, settings.priority());
+        peers = new Peers(node, folder.seat());
+        this.folder = folder;
+        custody = new Custody(folder);
+        Lineage lineage = folder.lineage();
+        log = FileLog.open(folder.log(), segmentBytes, settings.disk(), this::post);
+        LogAndState.requireMatch(log, state);
+        applier = new Applier(state, custody, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
-                new RaftConfig(peers.self(), peers.preferredLeader(), settings.witnesses()),
+                new RaftConfig(peers.self(), peers.preferredLeader(), folder.mayBegin(), settings.witnesses()),
                 log,
                 applier.progress().applied(),
+                lineage,
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
         metrics = new ReplicaMetrics(node.metrics());
@@ -84,22 +98,27 @@ public final class Replica implements Role {
         reads = new Reads(raft, backlog);
         intake = new Intake(raft, applier, writes, reads, backlog, node, this::wake);
         delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::postEvenIfClosed);
-        Path transfers = settings.dataDir().resolve("snapshots");
-        Folders.delete(transfers);
-        Folders.create(transfers);
         snapshots = new Snapshots(
-                transfers,
+                folder,
                 applier,
                 this::post,
                 (to, message) -> peers.send(to, message.setTerm(raft.term()).build()),
                 this::restored);
+        scrub = new Scrub(
+                List.of(
+                        new Scrub.Shelf(
+                                applier::files, StateFiles::verify, (_, finding) -> applier.reportDamage(finding)),
+                        new Scrub.Shelf(
+                                log::finishedSegments, FileLog::verify, (file, _) -> post(() -> log.condemn(file)))),
+                metrics::scrubbed);
         ticker = new Ticker(loop);
     }
 
     /** Call on the loop. The replica takes over the state machine. */
-    public static Replica start(Node node, StoreSettings settings, StateMachine state, int segmentBytes)
+    public static Replica start(
+            Node node, DataFolder folder, StoreSettings settings, StateMachine state, int segmentBytes)
             throws IOException {
-        Replica replica = new Replica(node, settings, state, segmentBytes);
+        Replica replica = new Replica(node, folder, settings, state, segmentBytes);
         replica.listen();
         return replica;
     }
@@ -111,7 +130,9 @@ public final class Replica implements Role {
         });
         peers.onMessage((from, message) -> handle(() -> {
             raft.receive(from, message);
-            snapshots.receive(from, message);
+            if (raft.admitted()) {
+                snapshots.receive(from, message);
+            }
         }));
         ticker.start(() -> handle(this::tick));
     }
@@ -155,6 +176,9 @@ public final class Replica implements Role {
         }
         intake.startRound();
         raft.flush();
+        if (raft.admitted()) {
+            custody.update(raft.lineage());
+        }
         // Nobody waits for a follower's state, so it applies once a tick, which saves wake-ups.
         boolean leads = raft.state() == Raft.State.LEADER;
         if (ticked || leads || delivery.behind()) {
@@ -171,11 +195,17 @@ public final class Replica implements Role {
 
     private void tick() {
         ticked = true;
-
         raft.tick();
+        // A leader that is damaged has no room, and so hands over first.
+        if (applier.damaged()) {
+            raft.following().ifPresent(snapshots::fetchFrom);
+        }
         if (++ticks % 2 == 0) {
             applier.upkeep();
-            compact();
+            if (custody.upToDate()) {
+                compact();
+            }
+            noteProblem();
             metrics.publish(currentStatus());
         }
     }
@@ -186,9 +216,21 @@ public final class Replica implements Role {
         log.compact(own, MAX_SEGMENTS);
     }
 
-    private void restored(Position position) {
+    private void noteProblem() {
+        String now = raft.obstacle()
+                .map(obstacle -> Problems.of(obstacle, folder))
+                .or(() -> peers.ofOtherCluster().map(peer -> Problems.otherCluster(peer.name())))
+                .orElse("");
+        if (!now.isEmpty() && !now.equals(problem)) {
+            LOG.log(Level.ERROR, now);
+        }
+        problem = now;
+    }
+
+    private void restored(Position position, Lineage lineage) {
         LOG.log(Level.INFO, "Installed a snapshot at {0}", position);
-        raft.restored(position);
+        raft.restored(position, lineage);
+        custody.restored(raft.lineage());
         delivery.restartAfter(position.index());
         metrics.snapshotInstalled();
     }
@@ -200,6 +242,9 @@ public final class Replica implements Role {
             node.advertise(now);
         }
         if (raft.state() != role) {
+            if (role == Raft.State.REJOINING) {
+                custody.rebuilt();
+            }
             role = raft.state();
             LOG.log(Level.INFO, "Shard {0}: {1} in term {2}", peers.shard(), role, raft.term());
             metrics.publish(currentStatus());
@@ -209,7 +254,7 @@ public final class Replica implements Role {
     /** Only once the replica has rejoined is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return role != Raft.State.REJOINING;
+        return role != Raft.State.REJOINING && !applier.damaged();
     }
 
     @Override
@@ -230,8 +275,11 @@ public final class Replica implements Role {
                 Math.max(0, raft.groupCommitIndex() - applied),
                 backlog.requests(),
                 log.bytes(),
-                log.failing() || !progress.hasRoom(),
-                snapshots.fetching());
+                log.failing() || !(progress.hasRoom() || applier.damaged()),
+                snapshots.fetching(),
+                applier.damaged(),
+                raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
+                problem);
     }
 
     @Override
@@ -250,6 +298,7 @@ public final class Replica implements Role {
         boolean replaced = !stop.led() || log.last().term() > stop.term();
         if ((replaced && backlog.requests() == 0) || loop.nanos() - stop.giveUpAt() >= 0) {
             closed = true;
+            scrub.close();
             reads.abandonRounds();
             intake.resign();
             applier.close(() -> {

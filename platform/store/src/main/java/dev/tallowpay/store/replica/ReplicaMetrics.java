@@ -15,6 +15,7 @@ final class ReplicaMetrics {
     private final Counter entries;
     private final Counter commands;
     private final Counter snapshots;
+    private final Counter scrubbed;
     private volatile ReplicaStatus status = ReplicaStatus.STARTING;
 
     ReplicaMetrics(PrometheusRegistry registry) {
@@ -22,6 +23,7 @@ final class ReplicaMetrics {
         entries = counter("proposed_entries_total", "Log entries that this replica appended as leader.");
         commands = counter("proposed_commands_total", "Commands in those entries.");
         snapshots = counter("snapshots_installed_total", "Times that the state was rebuilt from a peer's.");
+        scrubbed = counter("scrubbed_bytes_total", "Stored bytes that were read back and checked.");
         gauge("leader", "1 if this replica leads its shard.", now -> flag(now.role() == Raft.State.LEADER));
         gauge(
                 "rejoining",
@@ -34,6 +36,14 @@ final class ReplicaMetrics {
         gauge("backlog_requests", "Requests taken and not yet answered.", ReplicaStatus::backlog);
         gauge("log_bytes", "The size of the log on disk.", ReplicaStatus::logBytes);
         gauge("disk_failing", "1 while the log or the state cannot be written.", now -> flag(now.diskFailing()));
+        gauge(
+                "damaged",
+                "1 from finding damage in the state until a peer's has replaced it.",
+                now -> flag(now.damaged()));
+        gauge(
+                "folder_problem",
+                "1 while the data folder is refused, or the shard's folders do not let it start.",
+                now -> flag(!now.problem().isEmpty()));
     }
 
     void publish(ReplicaStatus latest) {
@@ -43,6 +53,10 @@ final class ReplicaMetrics {
     void proposed(int commandCount) {
         entries.inc();
         commands.inc(commandCount);
+    }
+
+    void scrubbed(long bytes) {
+        scrubbed.inc(bytes);
     }
 
     void snapshotInstalled() {

@@ -9,6 +9,7 @@ import java.util.Map;
  * What an operator sees of a replica.
  *
  * @param lag entries committed in the shard, as far as this replica has heard, and not yet applied here
+ * @param problem what only an operator can put right; empty if nothing
  */
 record ReplicaStatus(
         Raft.State role,
@@ -19,12 +20,20 @@ record ReplicaStatus(
         int backlog,
         long logBytes,
         boolean diskFailing,
-        boolean fetchingSnapshot) {
-    static final ReplicaStatus STARTING = new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false);
+        boolean fetchingSnapshot,
+        boolean damaged,
+        boolean refused,
+        String problem) {
+    static final ReplicaStatus STARTING =
+            new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, false, "");
+
+    static ReplicaStatus refused(String problem) {
+        return new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, true, problem);
+    }
 
     Map<String, Object> toMap() {
         Map<String, Object> facts = new LinkedHashMap<>();
-        facts.put("role", role.name().toLowerCase(Locale.ROOT));
+        facts.put("role", refused ? "refused" : role.name().toLowerCase(Locale.ROOT));
         facts.put("term", term);
         facts.put("commit", commit);
         facts.put("applied", applied);
@@ -33,6 +42,10 @@ record ReplicaStatus(
         facts.put("log_bytes", logBytes);
         facts.put("disk_failing", diskFailing);
         facts.put("fetching_snapshot", fetchingSnapshot);
+        facts.put("damaged", damaged);
+        if (!problem.isEmpty()) {
+            facts.put("problem", problem);
+        }
         return facts;
     }
 }

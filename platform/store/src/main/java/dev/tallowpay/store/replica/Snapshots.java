@@ -1,16 +1,20 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.snapshot.SnapshotFetcher;
 import dev.tallowpay.raft.snapshot.SnapshotSource;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.state.StateFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Connects snapshot transfers, in both directions, to the loop and the state machine. */
@@ -20,15 +24,20 @@ final class Snapshots implements AutoCloseable {
 
     /** Both callbacks run on the loop. */
     Snapshots(
-            Path folder,
+            DataFolder data,
             Applier applier,
             Executor loop,
             BiConsumer<Integer, Message.Builder> send,
-            Consumer<Position> restored) {
+            BiConsumer<Position, Lineage> restored)
+            throws IOException {
+        Path folder = data.snapshots();
+        Folders.delete(folder);
+        Folders.create(folder);
         sources = IntStream.range(0, RaftConfig.REPLICAS)
                 .mapToObj(peer -> new SnapshotSource(
                         folder.resolve("to-" + peer),
                         applier::checkpoint,
+                        file -> applier.verifyOwn(StateFiles::verify, file),
                         chunk -> loop.execute(
                                 () -> send.accept(peer, Message.newBuilder().setChunk(chunk)))))
                 .toList();
@@ -36,14 +45,16 @@ final class Snapshots implements AutoCloseable {
                 folder.resolve("incoming"),
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
+                StateFiles::verify,
                 (fetched, index) -> {
+                    Lineage lineage = data.lineageOf(fetched);
                     // Until the loop has heard of it, the transfer must count as under way, or another would begin.
                     CountDownLatch heard = new CountDownLatch(1);
                     applier.restore(
                             fetched,
                             index,
                             position -> loop.execute(() -> {
-                                restored.accept(position);
+                                restored.accept(position, lineage);
                                 heard.countDown();
                             }));
                     heard.await();

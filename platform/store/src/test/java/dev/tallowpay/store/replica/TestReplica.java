@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.raft.Witnesses;
@@ -26,6 +25,8 @@ import dev.tallowpay.rpc.WorkObserver;
 import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.folder.Seat;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -83,9 +84,13 @@ final class TestReplica implements Node {
             }
         };
         try {
-            Folders.create(dataDir);
+            DataFolder folder = new DataFolder(dataDir, Seat.of(1, self().index()));
+            if (!folder.hasData()) {
+                folder.format();
+            }
             return Replica.start(
                     this,
+                    folder,
                     new StoreSettings(dataDir, disk, Witnesses.ALL, ApplyPriority.FIXED),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);

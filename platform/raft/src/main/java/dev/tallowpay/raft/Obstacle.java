@@ -1,0 +1,13 @@
+package dev.tallowpay.raft;
+
+/** Why a replica that has heard from both peers still cannot take part. Waiting seldom helps. */
+public enum Obstacle {
+    /** Its disk holds another history than the group's. This is final. */
+    STRANGER,
+    /** Two replicas hold different histories, and the third cannot say which is the group's. */
+    DISPUTED,
+    /** Its disk and another are empty, so the third may lack what those two had acknowledged. */
+    TWO_EMPTY,
+    /** All three disks are empty, and the group has begun before. */
+    ALL_EMPTY
+}

@@ -1,0 +1,133 @@
+package dev.tallowpay.store.folder;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.wire.Lineage;
+import dev.tallowpay.store.state.StateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/**
+ * A replica's data folder, and what ties it to its seat. The log and the state each have a label, so that a mixed
+ * folder shows. A folder without labels is empty or of an earlier release, and gets them once the shard has admitted it.
+ */
+public record DataFolder(Path dir, Seat seat) {
+    public Path log() {
+        return dir.resolve("log");
+    }
+
+    public Path state() {
+        return dir.resolve("state");
+    }
+
+    /** Where snapshots are while in transit. */
+    public Path snapshots() {
+        return dir.resolve("snapshots");
+    }
+
+    /** What was found damaged at a start, until the replica has been rebuilt. */
+    public Path damaged() {
+        return dir.resolve("damaged");
+    }
+
+    private Path permit() {
+        return dir.resolve("may-begin");
+    }
+
+    private Path database() {
+        return StateFiles.live(state());
+    }
+
+    public boolean hasData() {
+        return Files.exists(log()) || Files.exists(state());
+    }
+
+    /** Prepares an empty folder for a shard that has never run. A missing mount looks the same, so do it once only. */
+    public void format() throws IOException {
+        Folders.create(dir);
+        Folders.replace(permit(), new byte[0]);
+    }
+
+    public boolean mayBegin() {
+        return Files.exists(permit());
+    }
+
+    /** Makes an empty folder a replica of a new cluster, from a checkpoint on the same file system, which it takes over. */
+    public void seed(Path checkpoint) throws IOException {
+        Label.ofState(seat).putOn(checkpoint);
+        Label.ofLog(seat).putOn(log());
+        Folders.create(state());
+        Files.move(checkpoint, database(), StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(state());
+    }
+
+    /**
+     * Changes nothing.
+     *
+     * @throws ForeignFolderException if any part is another's
+     * @throws DamagedFolderException if a part is missing
+     */
+    public void check() throws IOException {
+        Label.ofLog(seat).check(log());
+        Label.ofState(seat).check(database());
+        if (Label.isOn(log()) && !Label.isOn(database())) {
+            throw new DamagedFolderException(dir + " lacks the state that goes with its log");
+        }
+        if (Label.isOn(database()) && !Folders.hasContents(log())) {
+            throw new DamagedFolderException(dir + " lacks the log that goes with its state");
+        }
+    }
+
+    public Lineage lineage() throws IOException {
+        return LineageFile.read(database());
+    }
+
+    /** Records whose the folder is. Not while a snapshot is being installed. */
+    public void claim(Lineage lineage) throws IOException {
+        stamp(database(), lineage);
+        if (!Label.isOn(log())) {
+            Label.ofLog(seat).putOn(log());
+        }
+        if (lineage.getOpeningsCount() > 0 && Files.deleteIfExists(permit())) {
+            Folders.sync(dir);
+        }
+    }
+
+    /** Gives a checkpoint of this folder's state the same identity. */
+    public void stamp(Path checkpoint, Lineage lineage) throws IOException {
+        LineageFile.write(checkpoint, lineage);
+        if (!Label.isOn(checkpoint)) {
+            Label.ofState(seat).putOn(checkpoint);
+        }
+    }
+
+    /** The history of a peer's checkpoint, which must be of this shard. */
+    public Lineage lineageOf(Path checkpoint) throws IOException {
+        if (!Label.isOn(checkpoint)) {
+            throw new ForeignFolderException(checkpoint + " does not say whose it is");
+        }
+        Label.ofState(seat).check(checkpoint);
+        return LineageFile.read(checkpoint);
+    }
+
+    /**
+     * Leaves the folder empty, for a rebuild from the peers. Both parts go, because a replica that is empty stays out
+     * of elections, and one with half of its data would not. What an unfinished rebuild has gathered is dropped.
+     */
+    public void setAside() throws IOException {
+        Folders.create(damaged());
+        Files.deleteIfExists(permit());
+        for (Path part : List.of(state(), log())) {
+            Path kept = damaged().resolve(part.getFileName());
+            if (Files.exists(kept)) {
+                Folders.delete(part);
+            } else if (Files.exists(part)) {
+                Files.move(part, kept, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        Folders.sync(damaged());
+        Folders.sync(dir);
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tallowpay.store.folder;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.wire.Lineage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** The file in which a state says which history it holds: a CRC-32C, and then a {@link Lineage}. */
+final class LineageFile {
+    private static final String NAME = "lineage";
+
+    private LineageFile() {}
+
+    static void write(Path state, Lineage lineage) throws IOException {
+        ByteBuffer body = lineage.toByteString().asReadOnlyByteBuffer();
+        ByteBuffer file = ByteBuffer.allocate(Integer.BYTES + body.remaining());
+        Folders.replace(state.resolve(NAME), file.putInt(crc(body)).put(body).array());
+    }
+
+    /** The state of an earlier release has none. */
+    static Lineage read(Path state) throws IOException {
+        Path file = state.resolve(NAME);
+        if (!Files.exists(file)) {
+            return Lineage.getDefaultInstance();
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (bytes.remaining() < Integer.BYTES || bytes.getInt() != crc(bytes)) {
+            throw new DamagedFolderException(file + " fails its checksum");
+        }
+        return Lineage.parseFrom(bytes);
+    }
+
+    private static int crc(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.duplicate());
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Obstacle;
+import dev.tallowpay.store.folder.DataFolder;
+
+/** What a replica tells the operator when it cannot go on by itself. */
+final class Problems {
+    private Problems() {}
+
+    static String refusal(String cause) {
+        return "refuses its data folder, because " + cause + ". Stop it, and start it on the right folder; or, if the"
+                + " other two replicas are ready, on an empty one";
+    }
+
+    static String of(Obstacle obstacle, DataFolder folder) {
+        String shard = "shard " + folder.seat().shard();
+        return switch (obstacle) {
+            case STRANGER ->
+                refusal(folder.dir() + " holds another history than the other replicas of " + shard + ": it is of"
+                        + " another cluster, of an earlier life of the shard, or of a copy that ran on");
+            case DISPUTED ->
+                "the data folders of " + shard + " hold different histories, and no two agree on which is the shard's."
+                        + " Put the right folders back";
+            case TWO_EMPTY ->
+                "two of the three data folders of " + shard + " are empty or refused, and the third may lack writes"
+                        + " that those two acknowledged. Check the mounts, and put one of them back";
+            case ALL_EMPTY ->
+                "all three data folders of " + shard
+                        + " are empty or refused, but it has run before, and a shard begins"
+                        + " empty once only. Check the mounts, or restore the cluster from a backup";
+        };
+    }
+
+    static String otherCluster(String peer) {
+        return peer + " speaks for another cluster. Every host must have the same cluster.id";
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.AdminClient;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.store.state.StateFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replica's files rot, or are half copied. It must rebuild itself from its peers, with no operator. */
+class DamagedFolderTest {
+    private static final int WRITES = 300;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void damageAtRestIsFoundAndRepaired() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            int leader = cluster.leader(0).index();
+
+            flipABit(largest(stores.folder(leader).resolve("state/db"), ".sst"));
+
+            Eventually.until(
+                    "a repair",
+                    () -> AdminClient.get(stores.get(leader), "/metrics")
+                            .filter(metrics -> metrics.contains("tallowpay_store_snapshots_installed_total 1"))
+                            .isPresent());
+            stores.awaitReady(leader);
+            stores.assertKept("cold", WRITES);
+            assertSound(stores);
+        }
+    }
+
+    @Test
+    void replacingBothFollowersDoesNotSpreadTheLeadersDamage() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            // As in a shard that has run for long, no log reaches back to the beginning, so a rebuild takes a snapshot.
+            stores.stop(0, 1, 2);
+            for (int i = 0; i < 3; i++) {
+                Files.delete(largest(stores.folder(i).resolve("log"), ".log"));
+            }
+            stores.control().up();
+            int leader = cluster.leader(0).index();
+
+            flipABit(largest(stores.folder(leader).resolve("state/db"), ".sst"));
+            for (int follower : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+                stores.stop(follower);
+                Folders.delete(stores.folder(follower));
+                stores.start(follower);
+                stores.awaitReady(follower);
+            }
+
+            stores.awaitReady(leader);
+            stores.assertKept("cold", WRITES);
+            assertSound(stores);
+        }
+    }
+
+    @Test
+    void aFolderThatIsDamagedOrHalfCopiedAtAStartIsRebuilt() throws IOException {
+        List<Mishap> mishaps = List.of(
+                folder -> flipABit(largest(folder.resolve("log"), ".log")),
+                folder -> Files.delete(largest(folder.resolve("state/db"), ".sst")),
+                folder -> flipABit(folder.resolve("state/db/lineage")),
+                folder -> Folders.delete(folder.resolve("log")),
+                folder -> Folders.delete(folder.resolve("state")));
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            for (Mishap mishap : mishaps) {
+                Eventually.until(
+                        "store-1 to have applied all",
+                        () -> stores.status(1).facts().path("lag").asLong() == 0);
+                stores.stop(1);
+                mishap.befall(stores.folder(1));
+                stores.start(1);
+                stores.awaitReady(1);
+                Eventually.until(
+                        "the old data to go",
+                        () -> !Files.exists(stores.folder(1).resolve("damaged")));
+            }
+
+            assertThat(Files.readAllLines(stores.control().logFile(stores.get(1))))
+                    .filteredOn(line -> line.contains("Rebuilding from the peers"))
+                    .hasSameSizeAs(mishaps);
+            stores.assertKept("cold", WRITES);
+            assertSound(stores);
+        }
+    }
+
+    private interface Mishap {
+        void befall(Path folder) throws IOException;
+    }
+
+    /** A restart puts all that was written into table files, and none of it in a cache. */
+    private static Stores withColdData(TestCluster cluster) {
+        Stores stores = new Stores(cluster);
+        stores.topUp("cold", WRITES);
+        stores.stop(0, 1, 2);
+        stores.control().up();
+        return stores;
+    }
+
+    private static void assertSound(Stores stores) throws IOException {
+        stores.stop(0, 1, 2);
+        for (int i = 0; i < 3; i++) {
+            for (Path table : files(stores.folder(i).resolve("state/db"), ".sst")) {
+                StateFiles.verify(table);
+            }
+        }
+    }
+
+    private static Path largest(Path folder, String suffix) throws IOException {
+        return files(folder, suffix).stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+
+    private static List<Path> files(Path folder, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix)).toList();
+        }
+    }
+
+    private static void flipABit(Path path) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long at = file.length() / 3;
+            file.seek(at);
+            int old = file.read();
+            file.seek(at);
+            file.write(old ^ 1);
+        }
+    }
+}

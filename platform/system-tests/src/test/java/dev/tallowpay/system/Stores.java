@@ -1,0 +1,80 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.NodeStatus;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What the tests of data folders do to a cluster's store nodes, and the top-ups by which they tell a loss. */
+record Stores(TestCluster cluster) {
+    private static final String OPERATOR = "operator:olga";
+
+    Cluster control() {
+        return cluster.control();
+    }
+
+    List<Slot> all() {
+        return control().slots(Tier.STORE);
+    }
+
+    Slot get(int index) {
+        return all().get(index);
+    }
+
+    Path folder(int index) {
+        return control().dataDir(get(index));
+    }
+
+    NodeStatus status(int index) {
+        return control().status(List.of(get(index))).getFirst();
+    }
+
+    void stop(int... indexes) {
+        control().stop(IntStream.of(indexes).mapToObj(this::get).toList());
+    }
+
+    void start(int... indexes) {
+        control().start(IntStream.of(indexes).mapToObj(this::get).toList());
+    }
+
+    void awaitReady(int... indexes) {
+        for (int index : indexes) {
+            Eventually.until(
+                    "store-" + index + " to be ready", () -> status(index).state() == NodeStatus.State.READY);
+        }
+    }
+
+    String awaitProblem(int index) {
+        return Eventually.get("a problem at store-" + index, () -> status(index).problem());
+    }
+
+    void topUp(String name, int count) {
+        IntStream.range(0, count)
+                .parallel()
+                .forEach(i -> assertThat(send(name + i).outcome()).isEqualTo("applied"));
+    }
+
+    /** Those top-ups are all remembered. */
+    void assertKept(String name, int count) {
+        IntStream.range(0, count)
+                .parallel()
+                .forEach(i -> assertThat(send(name + i).replayed()).as(name + i).isTrue());
+    }
+
+    private TestCluster.Answer send(String key) {
+        return cluster.write(OPERATOR, "POST /v1/top-ups", key, "{\"shopper\": \"ada\", \"amount\": 1}");
+    }
+
+    /** Makes {@code to} a copy of {@code from}. */
+    static void put(Path from, Path to) throws IOException {
+        Folders.delete(to);
+        Folders.copy(from, to);
+    }
+}

@@ -24,6 +24,9 @@ public final class Intention {
 
     private static final int MAX_CONNECT_TRIES = 8;
 
+    /** Attempts this young are so few that they can all be sent again without asking for room. */
+    private static final long YOUNG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** The silence whose callers {@link RetryPlan#SILENCE_SPAN} is long enough to spread. */
     private static final double SPANNED_SILENCE_NANOS = 10e9;
 
@@ -138,10 +141,11 @@ public final class Intention {
 
     /**
      * The attempt was sent, at least in part, and then its connection closed. That catches only the calls of that moment,
-     * so the device asks another gateway for room at once. If it happens again, it counts as silence.
+     * so the device goes to another gateway: within a few times the age of a young attempt, or else at once to ask for
+     * room. If it happens again, it counts as silence.
      *
      * @param ageNanos how long the attempt had been under way, which tells how many others were caught with it
-     * @return whether a greeting is due
+     * @return whether an attempt or a greeting is due
      */
     public boolean disconnected(long ageNanos, long now, RandomGenerator random) {
         if (wasDisconnected) {
@@ -151,17 +155,17 @@ public final class Intention {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
         gateway = anotherGateway(random);
         number++;
-        greetsFirst = true;
+        greetsFirst = ageNanos > YOUNG_NANOS;
         reached = false;
         ticket = null;
         failedConnects = 0;
         lastSpanShare = Survey.leastSpanShare(gateways) / 2;
-        dueAt = now;
         long patience = patienceNanos(now);
         unaskedAt = now
                 + RetryPlan.afterSilence(Math.max(1, ageNanos) / SPANNED_SILENCE_NANOS, patience, random)
                         .orElse(patience);
-        return patience > 0;
+        dueAt = greetsFirst ? now : unaskedAt;
+        return giveUpAt - dueAt > 0;
     }
 
     /**

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class IntentionTest {
@@ -128,5 +129,25 @@ class IntentionTest {
         write.silent(survey, 2 * SECOND, random);
 
         assertThat(write.gateway()).isEqualTo(survey.witness(2)).isNotEqualTo(2);
+    }
+
+    @Test
+    void aClosedConnectionCostsLittleTimeAndOnlyAnOldAttemptAsksForRoom() {
+        long milli = 1_000_000;
+        var random = new SplittableRandom(1);
+        var young = new Intention(true, 2, 0, 0, 2_000 * milli, 30_000 * milli);
+        var old = new Intention(true, 2, 0, 0, 2_000 * milli, 30_000 * milli);
+
+        assertThat(young.disconnected(10 * milli, 10 * milli, random)).isTrue();
+        assertThat(old.disconnected(400 * milli, 400 * milli, random)).isTrue();
+
+        assertThat(young.gateway()).isEqualTo(1);
+        assertThat(young.outcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(young.greetsFirst()).isFalse();
+        assertThat(young.dueAt()).isBetween(10 * milli, 85 * milli);
+        assertThat(old.greetsFirst()).isTrue();
+        assertThat(old.dueAt()).isEqualTo(400 * milli);
+        young.disconnected(10 * milli, 100 * milli, random);
+        assertThat(young.greetsFirst()).as("the second time").isTrue();
     }
 }

@@ -170,7 +170,7 @@ class TallowpayClientTest {
                     .send();
 
             assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
-            assertThat(other.greetings).hasSize(1);
+            assertThat(other.greetings).as("at most a question for room").hasSizeLessThan(2);
             assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
         }
     }

@@ -113,7 +113,7 @@ final class Gateways {
     /** Each call asks for itself, since the gateway keeps one place for each question. */
     CompletableFuture<Welcome> askForRoom(int gateway) {
         URI url = settings.gateways().get(gateway);
-        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true, () -> {}), threads);
+        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true), threads);
     }
 
     /** Calls that fall silent together share one check of each gateway. */

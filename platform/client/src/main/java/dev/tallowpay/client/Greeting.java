@@ -36,6 +36,11 @@ final class Greeting {
     private Greeting() {}
 
     /** Blocks. Unless it asks for room, any reply is {@link Welcome#UNSAID}. */
+    static Welcome send(URI gateway, SSLContext tls, boolean askForRoom) {
+        return send(gateway, tls, askForRoom, () -> {});
+    }
+
+    /** Also tells when the TCP handshake is over, which needs only the gateway's kernel. */
     static Welcome send(URI gateway, SSLContext tls, boolean askForRoom, Runnable onConnected) {
         boolean secure = gateway.getScheme().equals("https");
         int defaultPort = secure ? 443 : 80;

@@ -24,8 +24,7 @@ final class ClusterDir {
     }
 
     /** For launching nodes beside any that are running. */
-    Cluster join(Optional<String> host) {
-        Cluster cluster = host.map(open()::onHost).orElseGet(this::open);
+    static Cluster join(Cluster cluster) {
         noteEdits(cluster);
         new Conformity(cluster).requireSupport();
         return cluster;

@@ -2,7 +2,6 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -20,7 +19,7 @@ final class StartCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.join(Optional.empty());
+        Cluster cluster = ClusterDir.join(dir.open());
         cluster.start(nodes.stream().map(cluster::slot).toList());
     }
 }

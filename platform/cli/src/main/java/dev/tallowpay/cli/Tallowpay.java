@@ -23,7 +23,13 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             StartCommand.class,
             StopCommand.class,
+            RunCommand.class,
             TokenCommand.class,
+            RotateCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            BooksCommand.class,
+            AcceptLossCommand.class,
             DemoCommand.class,
             DrillCommand.class,
             CompareCommand.class,
@@ -41,6 +47,7 @@ public final class Tallowpay {
     static CommandLine commandLine() {
         CommandLine commandLine = new CommandLine(new Tallowpay())
                 .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(Tallowpay::explain);
         commandLine
                 .getCommandSpec()

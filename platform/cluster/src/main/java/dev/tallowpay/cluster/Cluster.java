@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -74,6 +75,18 @@ public final class Cluster {
             throw new InputException("no host '" + name + "' in the topology; it has " + String.join(", ", names));
         }
         return new Cluster(folder, topology, launches, Optional.of(name));
+    }
+
+    /** The same cluster, as seen by the node's host, unless this machine is known to be another. */
+    public Cluster hosting(Slot slot) {
+        return host.isPresent() || topology.hosts().size() == 1
+                ? this
+                : onHost(slot.host().name());
+    }
+
+    /** Tells this cluster from every other, restored ones included. */
+    public String id() {
+        return HexFormat.of().toHexDigits(StoreSeats.clusterId(folder));
     }
 
     public Path dir() {
@@ -164,14 +177,25 @@ public final class Cluster {
 
     /** Launches those of these nodes that are not running, and does not wait for them to be ready. */
     public void start(Collection<Slot> slots) {
-        for (Slot slot : slots) {
-            if (!isLocal(slot)) {
-                throw new InputException(
-                        slot.name() + " belongs on host " + slot.host().name() + "; start it there");
-            }
-        }
+        slots.forEach(this::requireLocal);
         Set<String> names = slots.stream().map(Slot::name).collect(Collectors.toSet());
         folder.locked(() -> launch(slot -> names.contains(slot.name())));
+    }
+
+    /** Replaces this process with the node, and so never returns. */
+    public void become(Slot slot) {
+        requireLocal(slot);
+        Foreground.become(folder.locked(() -> {
+            List<Slot> stopped = stopped(other -> other.name().equals(slot.name()));
+            if (stopped.isEmpty()) {
+                throw new InputException(slot.name() + " is running already");
+            }
+            JvmCommand command = Launching.prepare(folder, topology, layout, localSlots(), stopped);
+            Foreground.enter(dir());
+            processes.record(slot, ProcessHandle.current().pid());
+            Manifest.write(folder, slots(), processes);
+            return command.of(slot, Launch.FOREGROUND);
+        }));
     }
 
     /** Returns when this machine's nodes, spares aside, are ready and every shard takes writes. */
@@ -219,10 +243,15 @@ public final class Cluster {
 
     /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
     private List<Slot> launch(Predicate<Slot> chosen) {
-        if (!folder.topology().equals(topology)) {
-            throw new InputException("another command has changed the topology of " + dir() + "; try again");
-        }
-        DataPlacement.check(folder, topology);
+        List<Slot> stopped = stopped(chosen);
+        JvmCommand command = Launching.prepare(folder, topology, layout, localSlots(), stopped);
+        stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
+        Manifest.write(folder, slots(), processes);
+        return stopped;
+    }
+
+    /** Takes up the ports that are recorded now. */
+    private List<Slot> stopped(Predicate<Slot> chosen) {
         if (basePort() == 0) {
             throw new InputException(dir() + " has lost the record of its ports; run 'up' to choose them again");
         }
@@ -230,26 +259,14 @@ public final class Cluster {
         layout = new Layout(topology, basePort());
         List<Slot> wanted = localSlots().stream().filter(chosen).toList();
         processes.awaitDying(wanted);
-        List<Slot> stopped = wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
-        if (!processes.anyRunning()) {
-            AdminClient.anyTaken(localSlots())
-                    .filter(_ -> !processes.anyRunning())
-                    .ifPresent(slot -> {
-                        throw new InputException(
-                                "a node of another folder answers at %s, so %s may be a copy of a running cluster; it needs ports of its own, which 'up' finds unless base_port fixes them"
-                                        .formatted(slot.adminUrl(), dir()));
-                    });
+        return wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
+    }
+
+    private void requireLocal(Slot slot) {
+        if (!isLocal(slot)) {
+            throw new InputException(
+                    slot.name() + " belongs on host " + slot.host().name() + "; start it there");
         }
-        Secrets.complete(folder);
-        Privacy.enforce(folder);
-        NodeConfigs.write(folder, topology, layout, stopped);
-        JvmCommand command = new JvmCommand(
-                folder,
-                topology,
-                new Scheduling(localSlots().stream().map(Slot::tier).toList()));
-        stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
-        Manifest.write(folder, slots(), processes);
-        return stopped;
     }
 
     /** The first port, or 0 if the topology leaves it open and none has been chosen. */

@@ -70,7 +70,7 @@ public final class Conformity {
         if (witnesses.isEmpty()) {
             return List.of();
         }
-        Consoles consoles = new Consoles(folder, cluster.topology());
+        Consoles consoles = new Consoles(cluster);
         return Consoles.each(witnesses, witness -> hear(consoles, witness)).stream()
                 .flatMap(List::stream)
                 .toList();

@@ -16,36 +16,39 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The way to the console of any node on any host, with the folder's link keys and certificate. */
-final class Consoles {
+public final class Consoles {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int AT_ONCE = 64;
 
     private final List<byte[]> keys;
     private final @Nullable SSLContext tls;
 
-    Consoles(Folder folder, Topology topology) {
+    public Consoles(Cluster cluster) {
+        Folder folder = new Folder(cluster.dir());
         keys = Secrets.accepted(folder.linkSecret());
         try {
-            tls = topology.tls() ? TlsContexts.console(folder.authority().certificate(), folder.linkIdentity()) : null;
+            tls = cluster.topology().tls()
+                    ? TlsContexts.console(folder.authority().certificate(), folder.linkIdentity())
+                    : null;
         } catch (IOException | IllegalArgumentException e) {
             throw new InputException("cannot use the certificates of " + folder.dir() + ": " + e.getMessage());
         }
     }
 
-    ConsoleClient connect(Slot slot, Duration patience) throws IOException {
+    public ConsoleClient connect(Slot slot, Duration patience) throws IOException {
         var address = new InetSocketAddress(slot.host().address(), slot.linkPort());
         return ConsoleClient.connect(new Peer(slot.tier(), slot.index(), address), keys, tls, patience);
     }
 
     /** One command whose answer is JSON. */
-    JsonNode ask(Slot slot, Duration patience, String... words) throws IOException {
+    public JsonNode ask(Slot slot, Duration patience, String... words) throws IOException {
         try (ConsoleClient console = connect(slot, patience)) {
             return JSON.readTree(console.ask(words));
         }
     }
 
     /** Maps many at once, in order. */
-    static <T, R> List<R> each(Collection<T> items, Function<T, R> question) {
+    public static <T, R> List<R> each(Collection<T> items, Function<T, R> question) {
         return items.stream().gather(Gatherers.mapConcurrent(AT_ONCE, question)).toList();
     }
 }

@@ -53,6 +53,11 @@ record Folder(Path dir) {
         return dir.resolve("link.key");
     }
 
+    /** Exists while a restore has not finished. */
+    Path restoring() {
+        return dir.resolve("restoring");
+    }
+
     Path salt() {
         return dir.resolve("salt.key");
     }
@@ -172,12 +177,25 @@ record Folder(Path dir) {
 
     /** Replaces a file in one step that outlasts a power cut. Only its owner can read it. */
     void write(Path file, String text) {
-        replace(file, text, OWNER_ONLY, true);
+        write(file, text.getBytes(UTF_8));
+    }
+
+    void write(Path file, byte[] bytes) {
+        replace(file, bytes, OWNER_ONLY, true);
+    }
+
+    void rename(Path from, Path to) {
+        try {
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(dir);
+        } catch (IOException e) {
+            throw new ClusterException("cannot write " + to, e);
+        }
     }
 
     /** The same for a file that holds no secret and that other users' programs, such as Prometheus, read. */
     void publish(Path file, String text) {
-        replace(file, text, WORLD_READABLE, true);
+        replace(file, text.getBytes(UTF_8), WORLD_READABLE, true);
     }
 
     /**
@@ -185,14 +203,14 @@ record Folder(Path dir) {
      * with it.
      */
     void writeUnsynced(Path file, String text) {
-        replace(file, text, OWNER_ONLY, false);
+        replace(file, text.getBytes(UTF_8), OWNER_ONLY, false);
     }
 
-    private static void replace(Path file, String text, String permissions, boolean durably) {
+    private static void replace(Path file, byte[] bytes, String permissions, boolean durably) {
         Path parent = file.resolveSibling(".");
         try {
             Files.createDirectories(parent.normalize());
-            Path draft = Files.writeString(Files.createTempFile(parent, ".", ".draft"), text);
+            Path draft = Files.write(Files.createTempFile(parent, ".", ".draft"), bytes);
             Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
             if (durably) {
                 Folders.sync(draft);

@@ -19,6 +19,7 @@ public record Launch(
         List<String> prefix,
         boolean detached) {
     public static final Launch PRODUCTION = new Launch(Main.class.getName(), List.of(), Map.of(), List.of());
+    static final Launch FOREGROUND = new Launch(Main.class.getName(), List.of(), Map.of(), List.of(), false);
 
     public Launch(String mainClass, List<String> jvmFlags, Map<String, String> environment, List<String> prefix) {
         this(mainClass, jvmFlags, environment, prefix, true);

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Keeps data, logs and secrets from the machine's other users, whatever made or copied them. */
-final class Privacy {
+public final class Privacy {
     /** Goes before a node's command, so that no file of its own, its libraries' or its JVM's is open to others. */
     static final List<String> UMASK = List.of("sh", "-c", "umask 077 && exec \"$@\"", "sh");
 
@@ -33,7 +33,7 @@ final class Privacy {
     }
 
     /** Follows a link. A volume's root may belong to somebody else, and then what is in it is closed instead. */
-    static void close(Path path) throws IOException {
+    public static void close(Path path) throws IOException {
         Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(path));
         try {
             if (permissions.retainAll(OWNER)) {

@@ -33,16 +33,22 @@ final class Secrets {
         accepted(folder.tokenKey());
         accepted(folder.linkSecret());
         if (!Files.exists(folder.salt())) {
-            folder.write(folder.salt(), new String(salt(folder), UTF_8));
+            folder.write(folder.salt(), salt(folder));
         }
     }
 
     /** It is first derived from the link key, so that all hosts of a folder that has none come to the same. */
     static byte[] salt(Folder folder) {
-        if (Files.exists(folder.salt())) {
-            return folder.read(folder.salt());
-        }
-        byte[] derived = Hmac.sha256(accepted(folder.linkSecret()).getLast()).doFinal("salt".getBytes(UTF_8));
+        return Files.exists(folder.salt()) ? folder.read(folder.salt()) : derive(folder, "salt");
+    }
+
+    /** Replaces the salt with one that only folders with this link key and this origin have. */
+    static void deriveSalt(Folder folder, String origin) {
+        folder.write(folder.salt(), derive(folder, origin));
+    }
+
+    private static byte[] derive(Folder folder, String purpose) {
+        byte[] derived = Hmac.sha256(accepted(folder.linkSecret()).getLast()).doFinal(purpose.getBytes(UTF_8));
         return HexFormat.of().formatHex(derived).getBytes(UTF_8);
     }
 

@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -18,7 +15,7 @@ import java.util.List;
 public record RotatingKey(Path current) {
     public static final int MIN_BYTES = 32;
 
-    private static final int FINGERPRINT_BYTES = 4;
+    private static final int FINGERPRINT_DIGITS = 8;
 
     public Path next() {
         return Path.of(current + ".next");
@@ -48,7 +45,7 @@ public record RotatingKey(Path current) {
 
     /** Names a key without giving it away: the first 8 hex digits of its SHA-256. */
     public static String fingerprint(byte[] key) {
-        return HexFormat.of().formatHex(sha256().digest(key), 0, FINGERPRINT_BYTES);
+        return Sha256.of(key).substring(0, FINGERPRINT_DIGITS);
     }
 
     private static byte[] read(Path file) throws IOException {
@@ -57,13 +54,5 @@ public record RotatingKey(Path current) {
             throw new IOException("%s has %d bytes, and a key needs %d".formatted(file, key.length, MIN_BYTES));
         }
         return key;
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

@@ -31,7 +31,7 @@ class ArchitectureTest {
         pricing, overload rpc store.api domain
         gateway, overload rpc files store.api domain
         node,    overload rpc files store gateway pricing ledger
-        cluster, overload rpc files store.api store.folder gateway.auth node
+        cluster, overload rpc files store.api store.folder store.state gateway.auth node
         """)
     void modulesPointOneWay(String module, String allowed) {
         String[] packages = Stream.of((module + " " + allowed).split(" ", -1))

@@ -8,6 +8,7 @@ import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.ApplyPriority;
+import dev.tallowpay.store.cut.CheckpointSource;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.state.StorageException;
@@ -33,7 +34,7 @@ import java.util.function.Consumer;
  * The thread that owns the state machine. It does what it is given in order; any thread may give it work. Once the
  * state is known to be damaged, it is left alone until a peer's replaces it. The log goes on meanwhile.
  */
-final class Applier {
+final class Applier implements CheckpointSource {
     private static final System.Logger LOG = System.getLogger(Applier.class.getName());
 
     private static final Reply DAMAGED = new Reply.Refused(Cause.UNAVAILABLE);
@@ -196,8 +197,13 @@ final class Applier {
         }
     }
 
-    /** Blocks until the checkpoint is written, and returns its index. */
-    long checkpoint(Path folder) throws IOException {
+    @Override
+    public long appliedIndex() {
+        return progress.applied().index();
+    }
+
+    @Override
+    public long checkpoint(Path folder) throws IOException {
         long index = await(() -> sound().checkpoint(folder));
         verifyOwn(StateFiles::verifyListing, folder);
         custody.stamp(folder);

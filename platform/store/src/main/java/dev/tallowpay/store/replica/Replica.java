@@ -8,11 +8,15 @@ import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.cut.StoreConsole;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +68,7 @@ public final class Replica implements Role {
     private final Delivery delivery;
     private final Snapshots snapshots;
     private final Ticker ticker;
+    private final StoreConsole console;
     private final ReplicaMetrics metrics;
 
     private Raft.State role = Raft.State.REJOINING;
@@ -112,6 +118,7 @@ public final class Replica implements Role {
                                 log::finishedSegments, FileLog::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
+        console = new StoreConsole(node, this::take, applier, folder.snapshots());
     }
 
     /** Call on the loop. The replica takes over the state machine. */
@@ -124,10 +131,7 @@ public final class Replica implements Role {
     }
 
     private void listen() {
-        node.serve((call, done) -> {
-            intake.take(new Request(call, done));
-            wake();
-        });
+        node.serve(console.handler());
         peers.onMessage((from, message) -> handle(() -> {
             raft.receive(from, message);
             if (raft.admitted()) {
@@ -135,6 +139,16 @@ public final class Replica implements Role {
             }
         }));
         ticker.start(() -> handle(this::tick));
+    }
+
+    private void take(Call call, Consumer<Reply> done) {
+        intake.take(new Request(call, done));
+        wake();
+    }
+
+    @Override
+    public Console console() {
+        return console;
     }
 
     /** Brings an event from another thread to the loop. */

@@ -1,0 +1,38 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.cut.Restore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Makes a new cluster folder from a backup. Starts nothing.")
+final class RestoreCommand implements Callable<Integer> {
+    @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
+    private Path from = Path.of("");
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "D",
+            description = "A new folder, or one fresh from 'init' if the topology is to differ.")
+    private Path dir = Path.of("");
+
+    @Option(names = "--host", paramLabel = "H", description = "Restores only this host's share. Run it on every host.")
+    private Optional<String> host = Optional.empty();
+
+    @Override
+    public Integer call() throws IOException {
+        Instant began = Restore.run(from, dir, host);
+        System.out.printf(
+                "Restored %s as of %s. Start it with 'up'.%n"
+                        + "Later writes are forgotten, acknowledged or not, and their keys are open again: a caller who"
+                        + " repeats one is charged anew, and a key that was closed or declined can take effect.%n",
+                dir, began);
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tallowpay.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a backup keeps of a cluster's folder: its topology, and the secrets that its clients depend on. The link key is
+ * left out, so that a restored cluster and the old one never take each other's nodes or disks for their own.
+ *
+ * @param secrets in Base64, by their paths in the folder
+ */
+public record Blueprint(String topology, int shards, long openingCredit, Map<String, String> secrets) {
+    public static Blueprint of(Cluster cluster) {
+        Folder folder = new Folder(cluster.dir());
+        Topology topology = cluster.topology();
+        Map<String, String> secrets = new TreeMap<>();
+        for (Path file : List.of(
+                folder.tokenKey(),
+                folder.authority().certificate(),
+                folder.authority().key())) {
+            if (Files.exists(file)) {
+                secrets.put(name(folder, file), Base64.getEncoder().encodeToString(folder.read(file)));
+            }
+        }
+        return new Blueprint(TopologyWriter.write(topology), topology.shards(), topology.openingCredit(), secrets);
+    }
+
+    /** Writes these files, if it has them all. */
+    void putBack(Folder folder, Path... files) {
+        if (List.of(files).stream().allMatch(file -> secrets.containsKey(name(folder, file)))) {
+            for (Path file : files) {
+                folder.write(file, Base64.getDecoder().decode(secrets.get(name(folder, file))));
+            }
+        }
+    }
+
+    private static String name(Folder folder, Path file) {
+        return folder.dir().relativize(file).toString();
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tallowpay.cluster;
+
+import java.nio.file.Files;
+import java.util.List;
+
+/** What must be true, and be on disk, before any node of a folder starts. The caller holds the folder's lock. */
+final class Launching {
+    private Launching() {}
+
+    /** Returns the way to start these nodes, none of which is running. */
+    static JvmCommand prepare(Folder folder, Topology topology, Layout layout, List<Slot> local, List<Slot> starting) {
+        if (Files.exists(folder.restoring())) {
+            throw new InputException("the restore into " + folder.dir() + " has not finished; run it again");
+        }
+        if (!folder.topology().equals(topology)) {
+            throw new InputException("another command has changed the topology of " + folder.dir() + "; try again");
+        }
+        DataPlacement.check(folder, topology);
+        requireOwnPorts(folder, local);
+        Secrets.complete(folder);
+        Privacy.enforce(folder);
+        NodeConfigs.write(folder, topology, layout, starting);
+        return new JvmCommand(
+                folder, topology, new Scheduling(local.stream().map(Slot::tier).toList()));
+    }
+
+    /** A copy has the original's secrets, so its nodes would take any of the original's slots that are free. */
+    private static void requireOwnPorts(Folder folder, List<Slot> local) {
+        Processes processes = new Processes(folder);
+        if (processes.anyRunning()) {
+            return;
+        }
+        // Asked again, because a node of this folder may have just come to the foreground.
+        AdminClient.anyTaken(local).filter(_ -> !processes.anyRunning()).ifPresent(slot -> {
+            throw new InputException(
+                    "a node of another folder answers at " + slot.adminUrl() + ", so " + folder.dir()
+                            + " may be a copy of a running cluster; it needs ports of its own, which 'up' finds unless base_port fixes them");
+        });
+    }
+}

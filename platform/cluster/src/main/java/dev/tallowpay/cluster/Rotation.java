@@ -1,0 +1,136 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/**
+ * Replaces a key while nodes run. The new one is first only accepted, and comes into use once every node on every host
+ * accepts it. The old one is accepted until it is retired. Each step may be interrupted and repeated.
+ */
+public final class Rotation {
+    /** Nodes read their key files once a second. */
+    private static final Duration LIMIT = Duration.ofSeconds(5);
+
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int NAMES_SHOWN = 8;
+
+    public enum Key {
+        TOKEN,
+        LINK
+    }
+
+    /** The fingerprints of the keys that a node accepts, if it answered. */
+    private record Holder(Slot slot, Optional<String> keys) {}
+
+    private final Cluster cluster;
+    private final Folder folder;
+    private final RotatingKey files;
+    private final List<Slot> holders;
+
+    public Rotation(Cluster cluster, Key key) {
+        this.cluster = cluster;
+        this.folder = new Folder(cluster.dir());
+        this.files = new RotatingKey(key == Key.TOKEN ? folder.tokenKey() : folder.linkSecret());
+        this.holders = key == Key.TOKEN ? cluster.slots(Tier.GATEWAY) : cluster.slots();
+    }
+
+    /** Brings the key in the {@code .next} file into use. It makes one if there is none. */
+    public void rotate() throws IOException {
+        byte[] next = folder.locked(this::announce);
+        String fingerprint = RotatingKey.fingerprint(next);
+        List<Slot> lacking = await(holders, keys -> keys.contains(fingerprint));
+        if (!lacking.isEmpty()) {
+            throw new ClusterException(
+                    "the new key is not in use yet, because %s have not confirmed it. Copy %s to every other host, see that its nodes answer, and run this again on each"
+                            .formatted(names(lacking), files.next()));
+        }
+        folder.locked(() -> {
+            if (Files.exists(files.next())) {
+                folder.write(files.previous(), folder.read(files.current()));
+                folder.rename(files.next(), files.current());
+            }
+            return files;
+        });
+    }
+
+    /** Ends a rotation. Returns when this machine's nodes no longer accept the old key. */
+    public void retire() throws IOException {
+        if (Files.exists(files.next())) {
+            throw new InputException(files.next() + " is not in use yet; finish that rotation first");
+        }
+        Files.deleteIfExists(files.previous());
+        Folders.sync(folder.dir());
+        String only = RotatingKey.fingerprint(folder.read(files.current()));
+        List<Slot> lagging = await(holders.stream().filter(cluster::isLocal).toList(), only::equals);
+        if (!lagging.isEmpty()) {
+            throw new ClusterException(names(lagging) + " have not confirmed that they have let go of the old key");
+        }
+    }
+
+    private byte[] announce() {
+        Secrets.complete(folder);
+        if (!Files.exists(files.next())) {
+            if (Files.exists(files.previous())) {
+                throw new InputException(
+                        "the last rotation's old key is still accepted; end that one with --retire first");
+            }
+            folder.write(files.next(), Secrets.random());
+        }
+        Privacy.enforce(folder);
+        return folder.read(files.next());
+    }
+
+    /** Returns the nodes that are still in the way when the time is up. */
+    private List<Slot> await(List<Slot> slots, Predicate<String> satisfied) {
+        Consoles consoles = new Consoles(cluster);
+        long giveUpAt = System.nanoTime() + LIMIT.toNanos();
+        while (true) {
+            boolean last = System.nanoTime() - giveUpAt > 0;
+            List<Holder> asked = Consoles.each(slots, slot -> ask(consoles, slot));
+            List<Slot> inTheWay = asked.stream()
+                    .filter(holder ->
+                            holder.keys().map(satisfied.negate()::test).orElseGet(() -> matters(holder.slot(), asked)))
+                    .map(Holder::slot)
+                    .toList();
+            if (inTheWay.isEmpty() || last) {
+                return inTheWay;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    /** A node that is down reads its host's files when it starts. On another host, a neighbour must vouch for those. */
+    private boolean matters(Slot silent, List<Holder> asked) {
+        return cluster.isLocal(silent)
+                ? cluster.pid(silent).isPresent()
+                : asked.stream()
+                        .noneMatch(other ->
+                                other.keys().isPresent() && other.slot().host().equals(silent.host()));
+    }
+
+    private Holder ask(Consoles consoles, Slot slot) {
+        String name = String.valueOf(files.current().getFileName());
+        try {
+            return new Holder(
+                    slot,
+                    Optional.of(consoles.ask(slot, PATIENCE, "membership")
+                            .path(name)
+                            .asText()));
+        } catch (IOException silent) {
+            return new Holder(slot, Optional.empty());
+        }
+    }
+
+    private static List<String> names(List<Slot> slots) {
+        return slots.stream().limit(NAMES_SHOWN).map(Slot::name).toList();
+    }
+}

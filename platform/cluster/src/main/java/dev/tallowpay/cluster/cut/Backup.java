@@ -1,0 +1,124 @@
+package dev.tallowpay.cluster.cut;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.cluster.Blueprint;
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.files.Sha256;
+import dev.tallowpay.rpc.ConsoleClient;
+import dev.tallowpay.store.api.cut.PinnedFile;
+import dev.tallowpay.store.state.StateFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/** Copies one cut of a running cluster, from whichever hosts have it, into a folder on this machine. */
+public final class Backup {
+    private static final int ORIGIN_DIGITS = 24;
+
+    /**
+     * What a backup came to.
+     *
+     * @param fetchedBytes the part that the folder did not have already
+     * @param held how long credits between shards were kept waiting
+     */
+    public record Result(Instant began, long bytes, long fetchedBytes, Duration held) {}
+
+    private final Cut cut;
+    private final Blobs blobs;
+    private final Map<String, String> present;
+    private final AtomicLong fetchedBytes;
+
+    private Backup(Cut cut, Blobs blobs, AtomicLong fetchedBytes) throws IOException {
+        this.cut = cut;
+        this.blobs = blobs;
+        this.present = blobs.byOrigin();
+        this.fetchedBytes = fetchedBytes;
+    }
+
+    public static Result take(Cluster cluster, Path out) throws IOException {
+        try (BackupFolder folder = BackupFolder.forWriting(out, cluster.id())) {
+            AtomicLong fetchedBytes = new AtomicLong();
+            return Cuts.with(cluster, lastSources(folder), cut -> {
+                Backup backup = new Backup(cut, folder.blobs(), fetchedBytes);
+                Contents contents = new Contents(
+                        Contents.VERSION,
+                        cut.id(),
+                        cut.began().toString(),
+                        Blueprint.of(cluster),
+                        Shards.each(cut.shards(), backup::copy));
+                folder.commit(contents);
+                return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());
+            });
+        }
+    }
+
+    private static Set<String> lastSources(BackupFolder folder) {
+        try {
+            return folder.contents().shards().stream()
+                    .map(Contents.Shard::source)
+                    .collect(Collectors.toSet());
+        } catch (IOException noneOrDamaged) {
+            return Set.of();
+        }
+    }
+
+    private Contents.Shard copy(int shard) throws IOException {
+        String source = cut.source(shard).name();
+        List<Contents.Item> items = new ArrayList<>();
+        for (PinnedFile file : cut.pin(shard).getFilesList()) {
+            String identity = "%s %s %d %d".formatted(source, file.getName(), file.getBytes(), file.getModifiedNanos());
+            String origin = Sha256.of(identity.getBytes(UTF_8)).substring(0, ORIGIN_DIGITS);
+            String blob = present.get(origin);
+            // Reading it again costs the cluster nothing, and keeps rot from living on in every later backup.
+            if (blob == null || !blobs.intact(blob)) {
+                blob = fetch(shard, file, origin);
+            }
+            items.add(new Contents.Item(file.getName(), file.getBytes(), blob));
+        }
+        return new Contents.Shard(source, cut.pin(shard).getIndex(), items);
+    }
+
+    private String fetch(int shard, PinnedFile file, String origin) throws IOException {
+        Path draft = blobs.draft(origin, file.getName());
+        try (ConsoleClient console = cut.connect(shard);
+                FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            for (long offset = 0; offset < file.getBytes(); ) {
+                offset += out.write(read(console, shard, file.getName(), offset));
+            }
+        }
+        try {
+            StateFiles.verify(draft);
+        } catch (IOException damaged) {
+            throw new NodeFailure(cut.source(shard), damaged);
+        }
+        fetchedBytes.addAndGet(file.getBytes());
+        return blobs.finish(draft, origin);
+    }
+
+    private ByteBuffer read(ConsoleClient console, int shard, String name, long offset) throws NodeFailure {
+        try {
+            byte[] chunk = console.ask("read", cut.id(), name, Long.toString(offset));
+            int length = chunk.length - Integer.BYTES;
+            CRC32C checksum = new CRC32C();
+            checksum.update(chunk, 0, length);
+            if (length == 0 || ByteBuffer.wrap(chunk).getInt(length) != (int) checksum.getValue()) {
+                throw new IOException(name + " arrived damaged");
+            }
+            return ByteBuffer.wrap(chunk, 0, length);
+        } catch (IOException e) {
+            throw new NodeFailure(cut.source(shard), e);
+        }
+    }
+}

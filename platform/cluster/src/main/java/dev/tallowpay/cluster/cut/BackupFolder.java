@@ -1,0 +1,127 @@
+package dev.tallowpay.cluster.cut;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Privacy;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.Sha256;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * A backup on disk, locked while this is open. Its list of contents is replaced last and in one step, so the folder holds
+ * the old backup until it holds all of the new one. No file in it is ever changed in place.
+ */
+final class BackupFolder implements AutoCloseable {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    /** Names the cluster, and is what commands lock. */
+    private static final String OWNER = "backup-of";
+
+    private static final String CONTENTS = "backup.json";
+
+    private final Path dir;
+    private final FileChannel lock;
+
+    private BackupFolder(Path dir, FileChannel lock, boolean shared) throws IOException {
+        this.dir = dir;
+        this.lock = lock;
+        if (lock.tryLock(0, Long.MAX_VALUE, shared) == null) {
+            lock.close();
+            throw new IOException("another backup or restore is using " + dir);
+        }
+    }
+
+    /** Refuses to write over anything but a backup of the same cluster. */
+    static BackupFolder forWriting(Path dir, String cluster) throws IOException {
+        Path owner = dir.resolve(OWNER);
+        if (!Files.exists(owner) && holdsOtherThings(dir)) {
+            throw new InputException(dir + " is neither empty nor a backup");
+        }
+        Folders.create(dir);
+        Privacy.close(dir);
+        String recorded = Files.exists(owner) ? Files.readString(owner).strip() : "";
+        if (!recorded.isEmpty() && !recorded.equals(cluster)) {
+            throw new InputException(
+                    dir
+                            + " holds the backup of another cluster, and a restored cluster counts as another; give a new folder");
+        }
+        // Closing any other descriptor of the file would end the lock, so it is written through this one.
+        BackupFolder folder = new BackupFolder(dir, FileChannel.open(owner, CREATE, WRITE), false);
+        if (recorded.isEmpty()) {
+            folder.lock.write(UTF_8.encode(cluster + "\n"));
+            folder.lock.force(true);
+            Privacy.close(owner);
+        }
+        Folders.create(folder.blobs().dir());
+        return folder;
+    }
+
+    static BackupFolder forReading(Path dir) throws IOException {
+        if (!Files.exists(dir.resolve(OWNER)) || !Files.exists(dir.resolve(CONTENTS))) {
+            throw new InputException(dir + " holds no finished backup");
+        }
+        return new BackupFolder(dir, FileChannel.open(dir.resolve(OWNER), READ), true);
+    }
+
+    Blobs blobs() {
+        return new Blobs(dir.resolve("blobs"));
+    }
+
+    Contents contents() throws IOException {
+        Path file = dir.resolve(CONTENTS);
+        try {
+            JsonNode sealed = JSON.readTree(Files.readAllBytes(file));
+            JsonNode contents = sealed.path("contents");
+            if (!sealed.path("sha256").asText().equals(checksum(contents))) {
+                throw new IOException(file + " is damaged: its checksum does not match");
+            }
+            if (contents.path("version").asInt() != Contents.VERSION) {
+                throw new InputException(dir + " was made by a later release");
+            }
+            return JSON.treeToValue(contents, Contents.class);
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Makes this the backup, and deletes the blobs that only the one before needed. */
+    void commit(Contents contents) throws IOException {
+        JsonNode tree = JSON.valueToTree(contents);
+        JsonNode sealed = JSON.createObjectNode().put("sha256", checksum(tree)).set("contents", tree);
+        Folders.sync(blobs().dir());
+        Folders.replace(dir.resolve(CONTENTS), (sealed.toPrettyString() + "\n").getBytes(UTF_8));
+        Privacy.close(dir.resolve(CONTENTS));
+        blobs().keepOnly(contents.allFiles());
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private static String checksum(JsonNode contents) {
+        return Sha256.of(contents.toString().getBytes(UTF_8));
+    }
+
+    private static boolean holdsOtherThings(Path dir) throws IOException {
+        if (!Files.isDirectory(dir)) {
+            return Files.exists(dir);
+        }
+        try (Stream<Path> entries = Files.list(dir)) {
+            return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tallowpay.cluster.cut;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Consoles;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.rpc.ConsoleClient;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What the replicas of all store groups, on all hosts, said of themselves at one time. */
+public final class Groups {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
+
+    /** A follower further behind than this many entries would keep settlement waiting while it caught up. */
+    private static final long MOST_LAG = 500;
+
+    private record Replica(Slot slot, JsonNode facts) {
+        boolean is(String role) {
+            return facts.path("role").asText().equals(role);
+        }
+
+        boolean fit() {
+            return (is("leader") || is("follower"))
+                    && facts.path("state").asText().equals("ready")
+                    && !facts.path("disk_failing").asBoolean()
+                    && !facts.path("damaged").asBoolean();
+        }
+    }
+
+    private final Consoles consoles;
+    private final List<Replica> replicas;
+
+    public Groups(Cluster cluster) {
+        Consoles way = new Consoles(cluster);
+        consoles = way;
+        replicas = Consoles.each(cluster.slots(Tier.STORE), slot -> {
+            try {
+                return new Replica(slot, way.ask(slot, PATIENCE, "status"));
+            } catch (IOException silent) {
+                return new Replica(slot, MissingNode.getInstance());
+            }
+        });
+    }
+
+    /** Lets a group that has lost history take writes again, without what it lost. */
+    public void acceptLoss(int group) throws IOException {
+        if (group < 0 || group >= replicas.size() / Roster.REPLICAS) {
+            throw new InputException("there is no store group " + group);
+        }
+        Replica leader = leading(group);
+        if (!leader.facts().has("history_lost")) {
+            throw new InputException("store group " + group + " knows of no lost history");
+        }
+        try (ConsoleClient console = consoles.connect(leader.slot(), WRITE_PATIENCE)) {
+            console.ask("accept-loss");
+        }
+    }
+
+    Slot leader(int group) throws IOException {
+        return leading(group).slot();
+    }
+
+    /**
+     * The replica to take a checkpoint from: one of those named, because its files have been copied before, or else a
+     * follower, whose flush no caller waits for.
+     */
+    Slot source(int group, Set<String> preferred, Set<String> failed) throws IOException {
+        Replica leader = leading(group);
+        long commit = leader.facts().path("commit").asLong();
+        return of(group)
+                .filter(replica ->
+                        replica.fit() && replica.facts().path("applied").asLong() >= commit - MOST_LAG)
+                .min(Comparator.comparing((Replica replica) ->
+                                failed.contains(replica.slot().name()))
+                        .thenComparing(
+                                replica -> !preferred.contains(replica.slot().name()))
+                        .thenComparing(replica -> replica.is("leader")))
+                .orElse(leader)
+                .slot();
+    }
+
+    private Replica leading(int group) throws IOException {
+        return of(group)
+                .filter(replica -> replica.is("leader"))
+                .max(Comparator.comparingLong(
+                        replica -> replica.facts().path("term").asLong()))
+                .orElseThrow(
+                        () -> new IOException("no leader of store group " + group + " answers; is the cluster up?"));
+    }
+
+    private Stream<Replica> of(int group) {
+        return replicas.stream().filter(replica -> replica.slot().group() == group);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tallowpay.store.cut;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Console;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** A replica's side of {@code backup}, {@code books} and {@code accept-loss}. A command's second word names its cut. */
+public final class StoreConsole implements Console {
+    private static final byte[] DONE = {};
+    private static final Duration SWEEP = Duration.ofSeconds(5);
+    private static final Duration WRITE_LIMIT = Duration.ofSeconds(5);
+
+    private final Node node;
+    private final int shard;
+    private final SettlementHold hold;
+    private final Pins pins;
+    private final Executor threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("cut").daemon().factory());
+
+    /** Checkpoints are made in {@code scratch}, which the replica empties when it starts. */
+    public StoreConsole(Node node, Service replica, CheckpointSource source, Path scratch) {
+        this.node = node;
+        shard = node.self().index() / Roster.REPLICAS;
+        hold = new SettlementHold(replica, node.loop());
+        pins = new Pins(source, scratch, shard, node.roster().shards());
+        node.loop().every(SWEEP, () -> {
+            if (!pins.isEmpty()) {
+                threads.execute(pins::dropAbandoned);
+            }
+        });
+    }
+
+    /** The replica's handler, which a cut can close to other shards' credits. */
+    public Service handler() {
+        return hold;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> answer(List<String> words) {
+        return switch (words.getFirst()) {
+            case "hold" ->
+                hold.begin(words.get(1), Duration.ofMillis(Long.parseLong(words.get(2))))
+                        .thenApply(_ -> DONE);
+            case "release" -> {
+                hold.end(words.get(1));
+                yield CompletableFuture.completedFuture(DONE);
+            }
+            case "accept-loss" -> write(StoreRequest.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+            default -> offTheLoop(() -> onDisk(words.getFirst(), words.get(1), words.subList(2, words.size())));
+        };
+    }
+
+    private byte[] onDisk(String command, String cut, List<String> rest) throws IOException, InterruptedException {
+        return switch (command) {
+            case "pin" -> pins.take(cut, Long.parseLong(rest.getFirst())).toByteArray();
+            case "compare" -> pins.get(cut).compare(fromHex(rest)).toByteArray();
+            case "sum" -> pins.sum(cut, fromHex(rest)).toByteArray();
+            case "read" -> pins.get(cut).read(rest.get(0), Long.parseLong(rest.get(1)));
+            case "keep" -> {
+                pins.get(cut);
+                yield DONE;
+            }
+            case "drop" -> {
+                pins.drop(cut);
+                yield DONE;
+            }
+            default -> throw new IOException("no command " + command);
+        };
+    }
+
+    private CompletableFuture<byte[]> write(StoreRequest.Builder request) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        var context = CallContext.of(Flow.SETTLEMENT, Deadline.after(WRITE_LIMIT, node.loop()), new Trace(0, 0));
+        hold.call(new Call(context, shard, request.build().toByteArray()), reply -> {
+            if (reply instanceof Reply.Answer) {
+                result.complete(DONE);
+            } else {
+                result.completeExceptionally(new IOException("the write ended as " + reply));
+            }
+        });
+        return result;
+    }
+
+    private CompletableFuture<byte[]> offTheLoop(Callable<byte[]> work) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        threads.execute(() -> {
+            try {
+                result.complete(work.call());
+            } catch (Exception e) {
+                // Nothing here changes the replica's state, so no failure of it need end the node.
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    private static List<ByteString> fromHex(List<String> words) {
+        return words.stream().map(ByteString::fromHex).toList();
+    }
+}

@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,13 +25,14 @@ abstract class Connection extends ByteToMessageDecoder {
     private final TurnLoop loop;
     private final Channel channel;
     private final Runnable flush = this::flush;
-    private @Nullable ByteBuf gathered;
+    private final FrameBuffer gathered;
     private Handshake.@Nullable Proofs proofs;
     private boolean trusted;
 
     Connection(TurnLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
+        this.gathered = new FrameBuffer(channel.alloc());
     }
 
     /** Called for each frame; it must check {@link #trusted} itself. */
@@ -86,17 +88,14 @@ abstract class Connection extends ByteToMessageDecoder {
 
     /** False while the peer is far behind with reading, and once the socket has closed. */
     final boolean writable() {
-        return channel.bytesBeforeUnwritable() > (gathered == null ? 0 : gathered.readableBytes());
+        return channel.bytesBeforeUnwritable() > gathered.bytes();
     }
 
     final void send(Frame frame) {
-        ByteBuf out = gathered;
-        if (out == null) {
-            out = channel.alloc().ioBuffer(2048);
-            gathered = out;
+        if (gathered.bytes() == 0) {
             loop.atEndOfTurn(flush);
         }
-        frame.writeWithLength(out);
+        gathered.add(frame);
     }
 
     final void close() {
@@ -110,24 +109,27 @@ abstract class Connection extends ByteToMessageDecoder {
     }
 
     private void flush() {
-        ByteBuf out = gathered;
-        if (out != null) {
-            gathered = null;
-            channel.writeAndFlush(out);
+        if (gathered.bytes() > 0) {
+            channel.writeAndFlush(gathered.take());
         }
     }
 
     @Override
     protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-        while (in.readableBytes() >= Integer.BYTES && channel.isOpen()) {
-            int length = in.getInt(in.readerIndex());
+        ByteBuffer frames = in.nioBuffer();
+        int end = frames.limit();
+        while (frames.remaining() >= Integer.BYTES && channel.isOpen()) {
+            int length = frames.getInt();
             if (length < 1 || length > (trusted ? MAX_FRAME_BYTES : MAX_STRANGER_FRAME_BYTES)) {
                 throw new CorruptedFrameException("a frame of " + length + " bytes");
             }
-            if (in.readableBytes() - Integer.BYTES < length) {
+            if (frames.remaining() < length) {
                 return;
             }
-            Frame frame = Frame.readFrom(in.skipBytes(Integer.BYTES).readSlice(length));
+            in.skipBytes(Integer.BYTES + length);
+            int next = frames.position() + length;
+            Frame frame = Frame.readFrom(frames.limit(next));
+            frames.limit(end).position(next);
             try {
                 received(frame);
             } catch (RuntimeException | Error bug) {

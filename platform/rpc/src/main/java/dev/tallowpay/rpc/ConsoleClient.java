@@ -2,6 +2,7 @@ package dev.tallowpay.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -84,9 +85,9 @@ public final class ConsoleClient implements AutoCloseable {
     }
 
     private void send(Frame frame) throws IOException {
-        ByteBuf out = Unpooled.buffer();
+        ByteBuffer out = ByteBuffer.allocate(frame.maxBytes());
         frame.writeWithLength(out);
-        socket.getOutputStream().write(ByteBufUtil.getBytes(out));
+        socket.getOutputStream().write(out.array(), 0, out.position());
     }
 
     /** Skips what the node tells all its callers. */
@@ -99,7 +100,7 @@ public final class ConsoleClient implements AutoCloseable {
             }
             byte[] bytes = new byte[length];
             in.readFully(bytes);
-            Frame frame = Frame.readFrom(Unpooled.wrappedBuffer(bytes));
+            Frame frame = Frame.readFrom(ByteBuffer.wrap(bytes));
             if (type.isInstance(frame)) {
                 return type.cast(frame);
             }

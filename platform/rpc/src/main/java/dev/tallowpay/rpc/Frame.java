@@ -2,8 +2,7 @@ package dev.tallowpay.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -14,46 +13,74 @@ import java.util.concurrent.TimeUnit;
  * except {@link Ping#sentAt} and its echo. The caller translates, with {@link PeerClock}.
  */
 sealed interface Frame {
-    void writeTo(ByteBuf out);
+    /** The length, the type and the fields of fixed size, of any frame. */
+    int MAX_HEAD_BYTES = 64;
 
-    default void writeWithLength(ByteBuf out) {
-        int start = out.writerIndex();
-        writeTo(out.writeInt(0));
-        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+    void writeTo(ByteBuffer out);
+
+    /** The size of the fields that have none fixed. */
+    default int tailBytes() {
+        return 0;
     }
 
-    /** Reads one whole frame, without its length. Throws if it is malformed. */
-    static Frame readFrom(ByteBuf in) {
-        byte type = in.readByte();
+    /** The room that {@link #writeWithLength} needs. */
+    default int maxBytes() {
+        return MAX_HEAD_BYTES + tailBytes();
+    }
+
+    default void writeWithLength(ByteBuffer out) {
+        int start = out.position();
+        writeTo(out.putInt(0));
+        out.putInt(start, out.position() - start - Integer.BYTES);
+    }
+
+    /** Reads the frame that ends at the limit, after its length. Throws if it is malformed. */
+    static Frame readFrom(ByteBuffer in) {
+        byte type = in.get();
         return switch (type) {
-            case Hello.TYPE -> new Hello(in.readInt(), Tier.values()[in.readByte()], in.readInt(), rest(in));
-            case Proof.TYPE -> new Proof(ByteBufUtil.getBytes(in.readSlice(Handshake.NONCE_BYTES)), rest(in));
-            case Ping.TYPE -> new Ping(in.readLong());
-            case Pong.TYPE -> new Pong(in.readLong(), in.readLong(), Standing.values()[in.readByte()]);
-            case Notice.TYPE -> new Notice(Standing.values()[in.readByte()]);
+            case Hello.TYPE -> new Hello(in.getInt(), Tier.values()[in.get()], in.getInt(), rest(in));
+            case Proof.TYPE -> new Proof(take(in, Handshake.NONCE_BYTES), rest(in));
+            case Ping.TYPE -> new Ping(in.getLong());
+            case Pong.TYPE -> new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()]);
+            case Notice.TYPE -> new Notice(Standing.values()[in.get()]);
             case Request.TYPE -> Request.read(in);
             case Response.TYPE -> Response.read(in);
             case Message.TYPE -> new Message(rest(in));
             case Command.TYPE -> new Command(List.of(new String(rest(in), UTF_8).split("\n", -1)));
-            case Result.TYPE -> new Result(in.readBoolean(), rest(in));
+            case Result.TYPE -> new Result(in.get() != 0, rest(in));
             default -> throw new IllegalArgumentException("unknown frame type " + type);
         };
     }
 
-    private static byte[] rest(ByteBuf in) {
-        return ByteBufUtil.getBytes(in);
+    private static byte[] rest(ByteBuffer in) {
+        return take(in, in.remaining());
+    }
+
+    private static byte[] take(ByteBuffer in, int count) {
+        byte[] bytes = new byte[count];
+        in.get(bytes);
+        return bytes;
+    }
+
+    private static byte flag(boolean set) {
+        return (byte) (set ? 1 : 0);
     }
 
     record Hello(int version, Tier tier, int index, byte[] nonce) implements Frame {
         static final byte TYPE = 1;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE)
-                    .writeInt(version)
-                    .writeByte(tier.ordinal())
-                    .writeInt(index)
-                    .writeBytes(nonce);
+        public int tailBytes() {
+            return nonce.length;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE)
+                    .putInt(version)
+                    .put((byte) tier.ordinal())
+                    .putInt(index)
+                    .put(nonce);
         }
     }
 
@@ -61,8 +88,13 @@ sealed interface Frame {
         static final byte TYPE = 2;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeBytes(nonce).writeBytes(signatures);
+        public int tailBytes() {
+            return nonce.length + signatures.length;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).put(nonce).put(signatures);
         }
     }
 
@@ -70,8 +102,8 @@ sealed interface Frame {
         static final byte TYPE = 3;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeLong(sentAt);
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).putLong(sentAt);
         }
     }
 
@@ -79,8 +111,8 @@ sealed interface Frame {
         static final byte TYPE = 4;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeLong(pingSentAt).writeLong(sentAt).writeByte(standing.ordinal());
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).putLong(pingSentAt).putLong(sentAt).put((byte) standing.ordinal());
         }
     }
 
@@ -89,8 +121,8 @@ sealed interface Frame {
         static final byte TYPE = 5;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeByte(standing.ordinal());
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).put((byte) standing.ordinal());
         }
     }
 
@@ -111,27 +143,32 @@ sealed interface Frame {
         private static final Flow[] FLOWS = Flow.values();
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE)
-                    .writeInt(id)
-                    .writeByte(flow.ordinal())
-                    .writeBoolean(retry)
-                    .writeBoolean(probe);
-            out.writeShort(shard).writeLong(trace.high()).writeLong(trace.low());
-            out.writeLong(deadline).writeLong(refuseBy).writeLong(dueAt).writeBytes(body);
+        public int tailBytes() {
+            return body.length;
         }
 
-        private static Request read(ByteBuf in) {
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE)
+                    .putInt(id)
+                    .put((byte) flow.ordinal())
+                    .put(flag(retry))
+                    .put(flag(probe));
+            out.putShort((short) shard).putLong(trace.high()).putLong(trace.low());
+            out.putLong(deadline).putLong(refuseBy).putLong(dueAt).put(body);
+        }
+
+        private static Request read(ByteBuffer in) {
             return new Request(
-                    in.readInt(),
-                    FLOWS[in.readByte()],
-                    in.readBoolean(),
-                    in.readBoolean(),
-                    in.readShort(),
-                    new Trace(in.readLong(), in.readLong()),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
+                    in.getInt(),
+                    FLOWS[in.get()],
+                    in.get() != 0,
+                    in.get() != 0,
+                    in.getShort(),
+                    new Trace(in.getLong(), in.getLong()),
+                    in.getLong(),
+                    in.getLong(),
+                    in.getLong(),
                     rest(in));
         }
     }
@@ -144,28 +181,33 @@ sealed interface Frame {
         private static final byte UNKNOWN = 2;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeInt(id).writeLong(receivedAt).writeLong(sentAt);
-            out.writeInt((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(queuedNanos)))
-                    .writeFloat(retryShare);
+        public int tailBytes() {
+            return reply instanceof Reply.Answer(byte[] body) ? body.length : 0;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).putInt(id).putLong(receivedAt).putLong(sentAt);
+            out.putInt((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(queuedNanos)))
+                    .putFloat(retryShare);
             switch (reply) {
-                case Reply.Answer(byte[] body) -> out.writeByte(ANSWER).writeBytes(body);
-                case Reply.Refused(Cause cause) -> out.writeByte(REFUSED).writeByte(cause.ordinal());
-                case Reply.Unknown(Cause cause) -> out.writeByte(UNKNOWN).writeByte(cause.ordinal());
+                case Reply.Answer(byte[] body) -> out.put(ANSWER).put(body);
+                case Reply.Refused(Cause cause) -> out.put(REFUSED).put((byte) cause.ordinal());
+                case Reply.Unknown(Cause cause) -> out.put(UNKNOWN).put((byte) cause.ordinal());
             }
         }
 
-        private static Response read(ByteBuf in) {
+        private static Response read(ByteBuffer in) {
             return new Response(
-                    in.readInt(),
-                    in.readLong(),
-                    in.readLong(),
-                    TimeUnit.MICROSECONDS.toNanos(in.readInt()),
-                    in.readFloat(),
-                    switch (in.readByte()) {
+                    in.getInt(),
+                    in.getLong(),
+                    in.getLong(),
+                    TimeUnit.MICROSECONDS.toNanos(in.getInt()),
+                    in.getFloat(),
+                    switch (in.get()) {
                         case ANSWER -> new Reply.Answer(rest(in));
-                        case REFUSED -> new Reply.Refused(Cause.values()[in.readByte()]);
-                        case UNKNOWN -> new Reply.Unknown(Cause.values()[in.readByte()]);
+                        case REFUSED -> new Reply.Refused(Cause.values()[in.get()]);
+                        case UNKNOWN -> new Reply.Unknown(Cause.values()[in.get()]);
                         default -> throw new IllegalArgumentException("unknown kind of reply");
                     });
         }
@@ -175,8 +217,13 @@ sealed interface Frame {
         static final byte TYPE = 8;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeBytes(body);
+        public int tailBytes() {
+            return body.length;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).put(body);
         }
     }
 
@@ -185,8 +232,17 @@ sealed interface Frame {
         static final byte TYPE = 9;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeCharSequence(String.join("\n", words), UTF_8);
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).put(text());
+        }
+
+        @Override
+        public int tailBytes() {
+            return text().length;
+        }
+
+        private byte[] text() {
+            return String.join("\n", words).getBytes(UTF_8);
         }
     }
 
@@ -195,8 +251,13 @@ sealed interface Frame {
         static final byte TYPE = 10;
 
         @Override
-        public void writeTo(ByteBuf out) {
-            out.writeByte(TYPE).writeBoolean(done).writeBytes(body);
+        public int tailBytes() {
+            return body.length;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).put(flag(done)).put(body);
         }
     }
 }

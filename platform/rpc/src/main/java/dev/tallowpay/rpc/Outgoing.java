@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayList;
@@ -21,11 +22,10 @@ final class Outgoing extends Connection {
     private final WorkObserver observer;
     private final Heartbeat heartbeat;
     private final Probation probation;
-    private final Map<Integer, Pending> pending = new HashMap<>();
+    private final IdTable<Pending> pending = new IdTable<>();
     private @Nullable PeerClock peerClock;
     private Standing standing = Standing.STANDBY;
     private @Nullable Long stoodDownAt;
-    private int nextId;
     private long nextExpiry;
 
     Outgoing(TurnLoop loop, Channel channel, Handshake handshake, Peer self, Link link, WorkObserver observer) {
@@ -72,8 +72,7 @@ final class Outgoing extends Connection {
         if (pending.isEmpty() || deadline - nextExpiry < 0) {
             nextExpiry = deadline;
         }
-        int id = nextId++;
-        pending.put(id, new Pending(context, now, done));
+        int id = pending.add(new Pending(context, now, done));
         context.feedback().sentOn();
         heartbeat.sent(now);
         send(new Frame.Request(
@@ -113,19 +112,14 @@ final class Outgoing extends Connection {
     }
 
     private void expire(long now) {
-        List<Pending> expired = new ArrayList<>();
-        long soonest = Long.MAX_VALUE;
-        for (var calls = pending.values().iterator(); calls.hasNext(); ) {
-            Pending call = calls.next();
-            long remaining = call.context.deadline().remainingNanos(now);
-            if (remaining > 0) {
-                soonest = Math.min(soonest, remaining);
-            } else {
-                calls.remove();
-                expired.add(call);
+        nextExpiry = now + Long.MAX_VALUE;
+        List<Pending> expired = pending.removeIf(call -> {
+            Deadline deadline = call.context.deadline();
+            if (!deadline.expiredAt(now) && deadline.remainingNanos(now) < nextExpiry - now) {
+                nextExpiry = deadline.nanos();
             }
-        }
-        nextExpiry = now + soonest;
+            return deadline.expiredAt(now);
+        });
         expired.forEach(call -> call.done.accept(new Reply.Unknown(Cause.EXPIRED)));
     }
 
@@ -196,8 +190,7 @@ final class Outgoing extends Connection {
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
         link.closed(this);
-        List<Pending> lost = List.copyOf(pending.values());
-        pending.clear();
+        List<Pending> lost = pending.removeIf(_ -> true);
         lost.forEach(call -> call.done.accept(new Reply.Unknown(Cause.UNAVAILABLE)));
     }
 }

@@ -116,6 +116,8 @@ abstract class Connection extends ByteToMessageDecoder {
 
     @Override
     protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        // PeerClock is safe only if no frame seems to have been read before it was sent.
+        loop.roughClock().expire();
         ByteBuffer frames = in.nioBuffer();
         int end = frames.limit();
         while (frames.remaining() >= Integer.BYTES && channel.isOpen()) {

@@ -35,7 +35,7 @@ final class Incoming extends Connection {
 
     @Override
     void received(Frame frame) {
-        heardAt = loop.nanos();
+        heardAt = loop.roughClock().nanos();
         switch (frame) {
             case Frame.Request request when trusted() -> onRequest(request, heardAt);
             case Frame.Message message when caller != null -> listener.deliver(caller, message.body());
@@ -96,7 +96,7 @@ final class Incoming extends Connection {
                 Claim.ANONYMOUS);
         int id = request.id();
         listener.handler().call(new Call(context, request.shard(), request.body()), reply -> {
-            long now = loop.nanos();
+            long now = loop.roughClock().nanos();
             // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
             if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
                 send(new Frame.Response(

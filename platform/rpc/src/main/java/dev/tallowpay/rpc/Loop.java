@@ -13,6 +13,14 @@ import java.util.concurrent.Executor;
  * write. Whatever one turn produces for one peer leaves in one system call.
  */
 public interface Loop extends Clock, Executor {
+    /**
+     * The time at which this turn, task or read of a link began, or later. It costs far less than {@link #nanos}, and does
+     * for rates, ages and latencies. Work must never be started on its word that a deadline has not passed.
+     */
+    default Clock roughClock() {
+        return this;
+    }
+
     void after(Duration delay, Runnable task);
 
     /** Runs the task with at least {@code period} between runs; it does not catch up after a pause. */

@@ -125,7 +125,7 @@ final class Outgoing extends Connection {
 
     @Override
     void received(Frame frame) {
-        long now = loop.nanos();
+        long now = loop.roughClock().nanos();
         heartbeat.heard(now);
         switch (frame) {
             case Frame.Proof proof when !trusted() -> answerChallenge(proof, now);

@@ -48,6 +48,6 @@ final class PeerScore {
     }
 
     double cost(long now) {
-        return costNanos * Math.exp((updatedAt - now) / fadeNanos);
+        return now == updatedAt ? costNanos : costNanos * Math.exp((updatedAt - now) / fadeNanos);
     }
 }

@@ -102,7 +102,7 @@ final class Route implements Service {
     }
 
     private void score(PeerScore score, Probation probation, Reply reply, long sentAt) {
-        long now = loop.nanos();
+        long now = loop.roughClock().nanos();
         boolean answered = reply instanceof Reply.Answer;
         if (answered && outage.endsAt(now)) {
             Arrays.stream(candidates).filter(Objects::nonNull).forEach(candidate -> candidate.score.forgive());
@@ -118,7 +118,7 @@ final class Route implements Service {
 
     private @Nullable Candidate choose(long now) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        int place = lane.preferred(random.nextDouble(), System.currentTimeMillis());
+        int place = lane.preferred(random.nextDouble(), lane.worksInShifts() ? System.currentTimeMillis() : 0);
         Candidate preferred = candidate(place);
         boolean present = isUsable(preferred.link);
         if (present && preferred.score.cheap() && !preferred.newAndFull(now)) {

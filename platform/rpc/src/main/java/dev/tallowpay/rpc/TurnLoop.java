@@ -21,6 +21,7 @@ final class TurnLoop implements Loop {
     /** A shorter pause would cost more in wake-ups than it saves. */
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
 
+    private final RoughClock roughClock = new RoughClock(this);
     private final Thread thread;
     private final ManualIoEventLoop netty;
     private final long pauseNanos;
@@ -56,6 +57,7 @@ final class TurnLoop implements Loop {
     private void run() {
         while (!netty.isTerminated()) {
             long poll = nanos();
+            roughClock.expire();
             int events = netty.run(longestSleepNanos);
             boolean wrote = !endOfTurn.isEmpty();
             for (Runnable action = endOfTurn.poll(); action != null; action = endOfTurn.poll()) {
@@ -75,6 +77,7 @@ final class TurnLoop implements Loop {
     }
 
     private void runOrReport(Runnable task) {
+        roughClock.expire();
         try {
             task.run();
         } catch (RuntimeException | Error bug) {
@@ -85,6 +88,11 @@ final class TurnLoop implements Loop {
     @Override
     public long nanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public RoughClock roughClock() {
+        return roughClock;
     }
 
     @Override

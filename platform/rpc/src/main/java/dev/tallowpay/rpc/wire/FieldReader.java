@@ -1,0 +1,94 @@
+package dev.tallowpay.rpc.wire;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+
+/**
+ * Walks the fields of a protobuf message where it lies, for the few messages that every request pays for. It is for what
+ * a node of this cluster wrote: text is not checked, and a malformed message is a bug and throws.
+ */
+public final class FieldReader {
+    private final byte[] bytes;
+    private final int end;
+    private int at;
+    private int number;
+
+    /** The field's number value, or else its length. */
+    private long value;
+
+    public FieldReader(Span message) {
+        bytes = message.array();
+        at = message.offset();
+        end = at + message.length();
+    }
+
+    /** Moves to the next field, and returns false if there is none. */
+    public boolean next() {
+        if (at == end) {
+            return false;
+        }
+        int tag = (int) readVarint();
+        number = WireFormat.getTagFieldNumber(tag);
+        switch (WireFormat.getTagWireType(tag)) {
+            case WIRETYPE_VARINT -> value = readVarint();
+            case WIRETYPE_LENGTH_DELIMITED -> {
+                value = readVarint();
+                at += (int) value;
+                check(value >= 0 && value <= end);
+            }
+            case WIRETYPE_FIXED64 -> value = readFixed(Long.BYTES);
+            case WIRETYPE_FIXED32 -> value = readFixed(Integer.BYTES);
+            default -> check(false);
+        }
+        check(at <= end);
+        return true;
+    }
+
+    public int number() {
+        return number;
+    }
+
+    /** The value of any integer, enum or bool field, except a {@code sint}. */
+    public long integer() {
+        return value;
+    }
+
+    public long sint64() {
+        return CodedInputStream.decodeZigZag64(value);
+    }
+
+    /** The content of a string, bytes or message field. */
+    public Span span() {
+        return new Span(bytes, at - (int) value, (int) value);
+    }
+
+    private long readVarint() {
+        long result = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[at++];
+            result |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return result;
+            }
+        }
+    }
+
+    private long readFixed(int count) {
+        long result = 0;
+        for (int i = 0; i < count; i++) {
+            result |= (bytes[at++] & 0xFFL) << (Byte.SIZE * i);
+        }
+        return result;
+    }
+
+    private static void check(boolean wellFormed) {
+        if (!wellFormed) {
+            throw new IllegalStateException("malformed message");
+        }
+    }
+}

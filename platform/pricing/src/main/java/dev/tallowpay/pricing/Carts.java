@@ -1,5 +1,6 @@
 package dev.tallowpay.pricing;
 
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
@@ -32,7 +33,8 @@ final class Carts {
     void add(Exchange exchange) {
         CartLine line = exchange.request().getAddToCart();
         BiConsumer<Response.Builder, Decision> added = (response, _) -> response.setAddedToCart(line);
-        catalog.lookUp(line.getMerchant(), List.of(line.getSku()), lookup -> {
+        var basket = new BasketView(Span.of(line.getMerchant()), List.of(new BasketView.Line(Span.of(line.getSku()), line.getQuantity())));
+        catalog.lookUp(basket, lookup -> {
             switch (lookup) {
                 case Lookup.Failed failed -> exchange.refuse(failed.cause());
                 case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));

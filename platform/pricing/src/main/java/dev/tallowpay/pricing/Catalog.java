@@ -50,7 +50,7 @@ final class Catalog {
         Background store = new Background(node, Flow.PRICE_FEED);
         for (int shard = 0; shard < placement.shards(); shard++) {
             String owner = shelfOwner(shard);
-            PriceCopy copy = new PriceCopy(node.loop(), settings.tableBytes() / placement.shards(), settings.salt());
+            PriceCopy copy = new PriceCopy(node.loop().roughClock(), settings.tableBytes() / placement.shards(), settings.salt());
             shelves.add(new Shelf(
                     owner,
                     copy,
@@ -81,26 +81,25 @@ final class Catalog {
      * From the copy if it has them all and is current. While the store is not answering, an older copy
      * will do. A product is called unknown only by a read made after this call.
      */
-    void lookUp(String merchant, List<String> skus, Consumer<Lookup> done) {
-        Shelf shelf = shelf(merchant);
-        List<String> products = Product.names(merchant, skus);
+    void lookUp(BasketView basket, Consumer<Lookup> done) {
+        Shelf shelf = shelf(basket.merchant().text());
         shelf.feed().wanted();
-        Lookup.Prices copied = shelf.copy().find(products);
+        Lookup.Prices copied = shelf.copy().find(basket);
         if (copied != null && (shelf.copy().current() || shelf.feed().struggling())) {
             done.accept(copied);
             return;
         }
         shelf.borrower().askIfDue();
-        shelf.readThrough().read(products, lookup -> {
+        shelf.readThrough().read(basket.products(), lookup -> {
             Lookup.Prices fallback =
-                    lookup instanceof Lookup.Failed ? shelf.copy().find(products) : null;
+                    lookup instanceof Lookup.Failed ? shelf.copy().find(basket) : null;
             done.accept(fallback != null ? fallback : lookup);
         });
     }
 
     /** From a read made after this call. */
-    void readAfresh(String merchant, List<String> skus, Consumer<Lookup> done) {
-        shelf(merchant).readThrough().read(Product.names(merchant, skus), done);
+    void readAfresh(BasketView basket, Consumer<Lookup> done) {
+        shelf(basket.merchant().text()).readThrough().read(basket.products(), done);
     }
 
     /** Only a complete copy is lent. One that is not is completed now, since others wait for it. */

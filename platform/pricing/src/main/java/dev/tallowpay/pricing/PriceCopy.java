@@ -36,13 +36,13 @@ final class PriceCopy {
     }
 
     /** Null if any is missing, or the copy is too old to use. */
-    Lookup.@Nullable Prices find(List<String> products) {
+    Lookup.@Nullable Prices find(BasketView basket) {
         if (Lookup.Prices.tooOld(asOf, clock.nanos())) {
             return null;
         }
-        long[] prices = new long[products.size()];
+        long[] prices = new long[basket.lines().size()];
         for (int i = 0; i < prices.length; i++) {
-            prices[i] = table.get(products.get(i).getBytes(UTF_8));
+            prices[i] = table.get(basket.product(i).array());
             if (prices[i] == PriceTable.ABSENT) {
                 return null;
             }

@@ -1,11 +1,13 @@
 package dev.tallowpay.pricing;
 
+import dev.tallowpay.rpc.wire.Span;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A product's name in the store: its merchant's id, a zero byte, which no id contains, and its SKU. */
 final class Product {
     private static final char SEPARATOR = '\0';
+    private static final Span SEPARATOR_IN_UTF8 = Span.of(String.valueOf(SEPARATOR));
 
     private Product() {}
 
@@ -13,12 +15,8 @@ final class Product {
         return merchant + SEPARATOR + sku;
     }
 
-    static List<String> names(String merchant, List<String> skus) {
-        List<String> names = new ArrayList<>(skus.size());
-        for (String sku : skus) {
-            names.add(name(merchant, sku));
-        }
-        return names;
+    static Span name(Span merchant, Span sku) {
+        return Span.join(merchant, SEPARATOR_IN_UTF8, sku);
     }
 
     static String merchant(String name) {

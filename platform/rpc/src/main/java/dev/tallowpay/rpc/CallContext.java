@@ -37,7 +37,7 @@ public record CallContext(
     }
 
     public CallContext withDeadline(Deadline other) {
-        return new CallContext(flow, other, refuseBy, trace, retry, probe, feedback, claim);
+        return other.equals(deadline) ? this : new CallContext(flow, other, refuseBy, trace, retry, probe, feedback, claim);
     }
 
     public CallContext asRetry() {

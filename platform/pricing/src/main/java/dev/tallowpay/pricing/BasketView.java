@@ -1,0 +1,65 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Basket;
+import dev.tallowpay.domain.Item;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link Basket} where it lies. */
+record BasketView(Span merchant, List<Line> lines) {
+    /** Most baskets have no more. */
+    private static final int USUAL_LINES = 4;
+
+    record Line(Span sku, long quantity) {
+        private static Line of(Span item) {
+            Span sku = Span.EMPTY;
+            long quantity = 0;
+            for (var field = new FieldReader(item); field.next(); ) {
+                switch (field.number()) {
+                    case Item.SKU_FIELD_NUMBER -> sku = field.span();
+                    case Item.QUANTITY_FIELD_NUMBER -> quantity = field.integer();
+                    default -> {}
+                }
+            }
+            return new Line(sku, quantity);
+        }
+    }
+
+    static BasketView of(Span basket) {
+        Span merchant = Span.EMPTY;
+        List<Line> lines = new ArrayList<>(USUAL_LINES);
+        for (var field = new FieldReader(basket); field.next(); ) {
+            switch (field.number()) {
+                case Basket.MERCHANT_FIELD_NUMBER -> merchant = field.span();
+                case Basket.ITEMS_FIELD_NUMBER -> lines.add(Line.of(field.span()));
+                default -> {}
+            }
+        }
+        return new BasketView(merchant, lines);
+    }
+
+    /** The name of a line's {@link Product}. */
+    Span product(int line) {
+        return Product.name(merchant, lines.get(line).sku);
+    }
+
+    List<String> products() {
+        List<String> products = new ArrayList<>(lines.size());
+        for (int line = 0; line < lines.size(); line++) {
+            products.add(product(line).text());
+        }
+        return products;
+    }
+
+    /** The limits on lines, quantities and prices keep this within a long. */
+    long total(Lookup.Prices prices) {
+        long total = 0;
+        for (int line = 0; line < lines.size(); line++) {
+            total += prices.each()[line] * lines.get(line).quantity;
+        }
+        return total;
+    }
+}

@@ -3,7 +3,6 @@ package dev.tallowpay.pricing;
 import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.rpc.wire.FieldReader;
-import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import java.util.ArrayList;
 import java.util.List;

@@ -37,11 +37,14 @@ final class Baskets {
 
     void quote(RequestView request, Consumer<Reply> done) {
         BasketView basket = BasketView.of(request.operation());
-        catalog.lookUp(basket, lookup -> done.accept(switch (lookup) {
-            case Lookup.Prices prices -> quoted(basket, prices);
-            case Lookup.Unknown unknown -> rejected(unknown.rejection());
-            case Lookup.Failed failed -> new Reply.Refused(failed.cause());
-        }));
+        catalog.lookUp(
+                basket,
+                lookup -> done.accept(
+                        switch (lookup) {
+                            case Lookup.Prices prices -> quoted(basket, prices);
+                            case Lookup.Unknown unknown -> rejected(unknown.rejection());
+                            case Lookup.Failed failed -> new Reply.Refused(failed.cause());
+                        }));
     }
 
     void checkout(Call call, RequestView request, Consumer<Reply> done) {

@@ -1,6 +1,5 @@
 package dev.tallowpay.pricing;
 
-import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
@@ -8,6 +7,7 @@ import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Decision;
@@ -33,7 +33,8 @@ final class Carts {
     void add(Exchange exchange) {
         CartLine line = exchange.request().getAddToCart();
         BiConsumer<Response.Builder, Decision> added = (response, _) -> response.setAddedToCart(line);
-        var basket = new BasketView(Span.of(line.getMerchant()), List.of(new BasketView.Line(Span.of(line.getSku()), line.getQuantity())));
+        var basket = new BasketView(
+                Span.of(line.getMerchant()), List.of(new BasketView.Line(Span.of(line.getSku()), line.getQuantity())));
         catalog.lookUp(basket, lookup -> {
             switch (lookup) {
                 case Lookup.Failed failed -> exchange.refuse(failed.cause());

@@ -50,7 +50,8 @@ final class Catalog {
         Background store = new Background(node, Flow.PRICE_FEED);
         for (int shard = 0; shard < placement.shards(); shard++) {
             String owner = shelfOwner(shard);
-            PriceCopy copy = new PriceCopy(node.loop().roughClock(), settings.tableBytes() / placement.shards(), settings.salt());
+            PriceCopy copy = new PriceCopy(
+                    node.loop().roughClock(), settings.tableBytes() / placement.shards(), settings.salt());
             shelves.add(new Shelf(
                     owner,
                     copy,

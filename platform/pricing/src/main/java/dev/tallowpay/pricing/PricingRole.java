@@ -1,11 +1,10 @@
 package dev.tallowpay.pricing;
 
-import java.util.function.Consumer;
-import dev.tallowpay.rpc.Call;
-import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.WantedPrices;
+import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
@@ -14,6 +13,7 @@ import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A pricing-and-cart node. It holds a copy of the catalog and nothing else; what is not its own goes on to the ledger. */
 public final class PricingRole implements Role {

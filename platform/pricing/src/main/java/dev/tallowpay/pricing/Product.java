@@ -1,8 +1,6 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.rpc.wire.Span;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A product's name in the store: its merchant's id, a zero byte, which no id contains, and its SKU. */
 final class Product {

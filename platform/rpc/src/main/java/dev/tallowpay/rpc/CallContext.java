@@ -37,7 +37,9 @@ public record CallContext(
     }
 
     public CallContext withDeadline(Deadline other) {
-        return other.equals(deadline) ? this : new CallContext(flow, other, refuseBy, trace, retry, probe, feedback, claim);
+        return other.equals(deadline)
+                ? this
+                : new CallContext(flow, other, refuseBy, trace, retry, probe, feedback, claim);
     }
 
     public CallContext asRetry() {

@@ -149,11 +149,7 @@ sealed interface Frame {
 
         @Override
         public void writeTo(ByteBuffer out) {
-            out.put(TYPE)
-                    .putInt(id)
-                    .put((byte) flow.ordinal())
-                    .put(flag(retry))
-                    .put(flag(probe));
+            out.put(TYPE).putInt(id).put((byte) flow.ordinal()).put(flag(retry)).put(flag(probe));
             out.putShort((short) shard).putLong(trace.high()).putLong(trace.low());
             out.putLong(deadline).putLong(refuseBy).putLong(dueAt).put(body);
         }

@@ -33,9 +33,12 @@ class FieldsTest {
 
             assertThat(outer.next()).isTrue();
             FieldReader inner = new FieldReader(outer.span());
-            assertThat(inner.next() && inner.number() == 1 && inner.integer() == number).isTrue();
-            assertThat(inner.next() && inner.number() == 20 && inner.sint64() == number).isTrue();
-            assertThat(inner.next() && inner.number() == 3_000 && inner.integer() == number).isTrue();
+            assertThat(inner.next() && inner.number() == 1 && inner.integer() == number)
+                    .isTrue();
+            assertThat(inner.next() && inner.number() == 20 && inner.sint64() == number)
+                    .isTrue();
+            assertThat(inner.next() && inner.number() == 3_000 && inner.integer() == number)
+                    .isTrue();
             assertThat(inner.next()).isTrue();
             assertThat(inner.span().toByteArray()).isEqualTo(content);
             assertThat(inner.next()).isFalse();

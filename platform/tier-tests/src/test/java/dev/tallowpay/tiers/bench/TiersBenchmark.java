@@ -38,9 +38,8 @@ final class TiersBenchmark {
     private record Use(double nanos, double bytes) {
         static Use of(RpcNode node) {
             return CompletableFuture.supplyAsync(
-                            () -> new Use(
-                                    (double) THREADS.getCurrentThreadCpuTime(),
-                                    (double) THREADS.getCurrentThreadAllocatedBytes()),
+                            () -> new Use((double) THREADS.getCurrentThreadCpuTime(), (double)
+                                    THREADS.getCurrentThreadAllocatedBytes()),
                             node.loop())
                     .join();
         }

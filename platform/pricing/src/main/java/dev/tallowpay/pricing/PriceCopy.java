@@ -1,10 +1,9 @@
 package dev.tallowpay.pricing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Change;
 import dev.tallowpay.store.api.Changes;
 import dev.tallowpay.store.api.Row;
@@ -42,7 +41,7 @@ final class PriceCopy {
         }
         long[] prices = new long[basket.lines().size()];
         for (int i = 0; i < prices.length; i++) {
-            prices[i] = table.get(basket.product(i).array());
+            prices[i] = table.get(basket.product(i));
             if (prices[i] == PriceTable.ABSENT) {
                 return null;
             }
@@ -149,7 +148,7 @@ final class PriceCopy {
     }
 
     private void put(Row row, boolean admit) {
-        table.put(row.getName().getBytes(UTF_8), row.getNumber(), admit);
+        table.put(Span.of(row.getName()), row.getNumber(), admit);
     }
 
     private void confirm(long sentAt) {

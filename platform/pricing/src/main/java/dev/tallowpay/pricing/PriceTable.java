@@ -1,13 +1,13 @@
 package dev.tallowpay.pricing;
 
-import dev.tallowpay.domain.Digests;
+import dev.tallowpay.rpc.wire.Span;
 import java.nio.ByteBuffer;
 
 /**
  * Prices by product name, at 16 bytes each and with no object for the collector to trace. It grows
  * to a fixed size, and from then on a new product may push out another.
  *
- * <p>A slot holds 88 bits of a salted SHA-256 of the name and 40 bits of price. A look-up compares at
+ * <p>A slot holds 88 bits of the name's {@link SipHash}, keyed with a salt, and 40 bits of price. A look-up compares at
  * most 32 slots, so it finds another product's price with a chance below 10^-24, and nobody who lacks
  * the salt can do better.
  */
@@ -34,7 +34,7 @@ final class PriceTable {
      */
     record Part(ByteBuffer slots, long next) {}
 
-    private final byte[] salt;
+    private final SipHash hash;
     private final int maxSlots;
 
     /** Pairs: the digest's first 64 bits; 24 more and the price. The last window runs past the last home. */
@@ -46,7 +46,7 @@ final class PriceTable {
 
     PriceTable(long maxBytes, byte[] salt) {
         maxSlots = Math.clamp(maxBytes / SLOT_BYTES, WINDOW, 1 << 28);
-        this.salt = salt;
+        hash = new SipHash(salt);
     }
 
     int size() {
@@ -58,16 +58,16 @@ final class PriceTable {
         return crowded() && slots() == maxSlots;
     }
 
-    long get(byte[] name) {
-        ByteBuffer digest = digest(name);
-        int at = find(digest.getLong(), digest.getLong());
+    long get(Span name) {
+        SipHash.Digest digest = hash.of(name);
+        int at = find(digest.first(), digest.second());
         return at < 0 ? ABSENT : words[at + 1] & PRICE_MASK;
     }
 
     /** @param admit whether to add the product if it is not held; one that is held is always updated */
-    void put(byte[] name, long price, boolean admit) {
-        ByteBuffer digest = digest(name);
-        put(digest.getLong(), (digest.getLong() & ~PRICE_MASK) | price, admit);
+    void put(Span name, long price, boolean admit) {
+        SipHash.Digest digest = hash.of(name);
+        put(digest.first(), (digest.second() & ~PRICE_MASK) | price, admit);
     }
 
     Part part(long from) {
@@ -111,10 +111,6 @@ final class PriceTable {
     void clear() {
         words = new long[words.length];
         size = 0;
-    }
-
-    private ByteBuffer digest(byte[] name) {
-        return ByteBuffer.wrap(Digests.sha256(salt, name));
     }
 
     /** The index of the product's slot, or else of the empty slot where it belongs, or else -1. */

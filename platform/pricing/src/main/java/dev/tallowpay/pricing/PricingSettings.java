@@ -13,12 +13,9 @@ import java.util.Arrays;
  * @param salt for the digests of product names; the same on every node of a cluster, and unknown outside it
  */
 public record PricingSettings(long tableBytes, int prefetchRows, byte[] salt) {
-    /** With a name of usual length, a digest then takes one block of SHA-256. */
-    private static final int SALT_BYTES = 16;
-
     /** A heap of 128 MiB holds a million prices, in a table that is 60% full. */
     public static PricingSettings forHeap(long heapBytes, byte[] clusterSecret) {
         byte[] salt = Digests.sha256("price table".getBytes(UTF_8), clusterSecret);
-        return new PricingSettings(heapBytes / 5, 128, Arrays.copyOf(salt, SALT_BYTES));
+        return new PricingSettings(heapBytes / 5, 128, Arrays.copyOf(salt, SipHash.KEY_BYTES));
     }
 }

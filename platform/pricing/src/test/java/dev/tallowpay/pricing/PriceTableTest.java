@@ -1,9 +1,9 @@
 package dev.tallowpay.pricing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Limits;
+import dev.tallowpay.rpc.wire.Span;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -67,7 +67,7 @@ class PriceTableTest {
                 .allMatch(product -> borrower.get(name(product)) == lender.get(name(product)));
     }
 
-    private static byte[] name(int product) {
-        return Product.name("m" + product / 20, "sku" + product).getBytes(UTF_8);
+    private static Span name(int product) {
+        return Span.of(Product.name("m" + product / 20, "sku" + product));
     }
 }

@@ -11,11 +11,12 @@ from pathlib import Path
 
 from audit import attach, broken
 from audit.checks.verdict import BAD_USAGE, VOID, judge, judge_old_keys, judge_trials
+from audit.chores.agenda import run_chores
 from audit.cluster import Void, shell
-from audit.conductor import Conductor, Plan
+from audit.conductor import Conductor, Plan, Upgrade
 from audit.crowd.show import run_crowds
 from audit.faults.rounds import ROUNDS
-from audit.load.worker import CALLERS
+from audit.load.callers import CALLERS
 from audit.traffic import Load, allow_many_files
 from audit.trials.bench import run_trials
 
@@ -36,11 +37,13 @@ def _options() -> argparse.Namespace:
         "--callers",
         choices=CALLERS,
         default="plain",
-        help="varied also speak HTTP/2; library all follow docs/client.md (default plain)",
+        help="varied also speak HTTP/2; library all follow docs/client.md; "
+        "mixed also wait, hang up and obey Retry-After (default plain)",
     )
     add("--old-keys", action="store_true", help="send millions of keys, and each of them again")
     add("--broken", choices=broken.DEFECTS, help="audit a temporary copy with this defect")
     add("--upgrade-from", type=Path, metavar="TREE", help="begin on this release")
+    add("--crash", action="store_true", help="upgrade after a crash, in place of down and up")
     add("--out", type=Path, help="a new folder in which to keep the record and the nodes' logs")
     add("--seconds", type=int, default=180, help="how long --attach sends load (default 180)")
     add("--faults", type=Path, metavar="CSV", help="what was done during --attach, and when")
@@ -48,6 +51,7 @@ def _options() -> argparse.Namespace:
     only("--rounds", nargs="+", choices=ROUNDS, metavar="ROUND", help=f"of: {' '.join(ROUNDS)}")
     only("--trials", action="store_true", help="only the trials on a quiet cluster")
     only("--crowds", action="store_true", help="only overload, priority, fairness and tickets")
+    only("--chores", action="store_true", help="only backup, keys and mistakes with folders")
     only("--attach", type=Path, metavar="FOLDER", help="only send load to this running cluster")
     only("--check", type=Path, metavar="FOLDER", help="only judge a kept record again")
     add("--inside", type=Path, help=argparse.SUPPRESS)
@@ -62,10 +66,12 @@ def _options() -> argparse.Namespace:
         parser.error("--attach needs a folder with a cluster.json, and --out")
     if options.attach and (options.broken or options.upgrade_from):
         parser.error("--attach audits the build that is running")
-    if options.old_keys and (options.trials or options.crowds or options.attach or options.check):
+    if options.old_keys and (_without_rounds(options) or options.attach or options.check):
         parser.error("--old-keys goes with rounds that the audit plays itself")
     if options.upgrade_from and not (options.upgrade_from / "tallowpay").is_file():
         parser.error(f"{options.upgrade_from} holds no release or checkout")
+    if options.crash and not options.upgrade_from:
+        parser.error("--crash goes with --upgrade-from")
     if options.rounds and len(set(options.rounds)) < len(options.rounds):
         parser.error("--rounds names a round twice")
     if options.check and not (options.check / "run.json").is_file():
@@ -73,6 +79,10 @@ def _options() -> argparse.Namespace:
     if options.out and options.out.exists() and not options.inside:
         parser.error(f"{options.out} exists already")
     return options
+
+
+def _without_rounds(options: argparse.Namespace) -> bool:
+    return bool(options.trials or options.crowds or options.chores)
 
 
 def _unshare() -> list[str]:
@@ -93,16 +103,18 @@ def _plan(options: argparse.Namespace, scratch: Path, isolated: bool) -> Plan:
     out = options.out or scratch / "record"
     usual = [name for name in ROUNDS if not ROUNDS[name].only_by_name]
     rounds = options.rounds or (OLD_KEYS_ROUNDS if options.old_keys else usual)
-    earlier = options.upgrade_from and options.upgrade_from.resolve()
+    earlier = options.upgrade_from and Upgrade(options.upgrade_from.resolve(), options.crash)
     return Plan(tree, scratch, out, _load(options), rounds, isolated, earlier, options.old_keys)
 
 
 def _play(options: argparse.Namespace, plan: Plan) -> None:
-    if not (options.rounds or options.crowds or options.old_keys):
+    if not (options.rounds or options.crowds or options.chores or options.old_keys):
         run_trials(plan.tree, plan.scratch, plan.out)
     if options.crowds:
         run_crowds(plan.tree, plan.scratch, plan.out)
-    if not (options.trials or options.crowds):
+    if options.chores:
+        run_chores(plan.tree, plan.scratch, plan.out)
+    if not _without_rounds(options):
         Conductor(plan).run()
 
 
@@ -110,8 +122,8 @@ def _audit(options: argparse.Namespace, scratch: Path) -> int:
     plan = _plan(options, scratch, isolated=False)
     if options.broken:
         broken.copy_with_defect(ROOT, plan.tree, options.broken)
-    for tree in filter(None, (plan.tree, plan.earlier_tree)):
-        if subprocess.run([tree / "tallowpay", "build"]).returncode:
+    for tree in filter(None, (plan.tree, options.upgrade_from)):
+        if subprocess.run([tree.resolve() / "tallowpay", "build"]).returncode:
             raise Void("the build failed")
     plan.out.mkdir(parents=True)
     if unshare := _unshare():
@@ -123,7 +135,7 @@ def _audit(options: argparse.Namespace, scratch: Path) -> int:
         _play(options, plan)
     if options.old_keys:
         return judge_old_keys(plan.out)
-    return judge_trials(plan.out) if options.trials or options.crowds else judge(plan.out)
+    return judge_trials(plan.out) if _without_rounds(options) else judge(plan.out)
 
 
 def main() -> int:

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from audit.record import Json
+
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -37,6 +39,10 @@ class Node:
         except OSError:
             return None
 
+    def status(self) -> Json:
+        status: Json = json.loads(self.admin("/status") or "{}")
+        return status
+
     def metric(self, name: str) -> float | None:
         for line in (self.admin("/metrics") or "").splitlines():
             if line.startswith(name + " "):
@@ -60,9 +66,9 @@ class Listing:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self._read()
+        self.read()
 
-    def _read(self) -> None:
+    def read(self) -> None:
         listing = json.loads((self.folder / "cluster.json").read_text())
         self.token_key = (self.folder / listing["token_key_file"]).read_bytes()
         self._pids: dict[str, int] = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
@@ -102,11 +108,11 @@ class Cluster(Listing):
 
     def up(self) -> None:
         self.command("up")
-        self._read()
+        self.read()
 
     def start(self, nodes: list[Node]) -> None:
         self.command("start", *(node.name for node in nodes))
-        self._read()
+        self.read()
 
     def group(self, group: int) -> list[Node]:
         return [node for node in self.nodes if node.group == group]

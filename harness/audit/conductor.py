@@ -7,17 +7,23 @@ from pathlib import Path
 
 from audit.archive import office
 from audit.cluster import Cluster, Void, shell
+from audit.faults import stranger
 from audit.faults.disks import Disk
 from audit.faults.network import Network
 from audit.faults.rounds import ROUNDS
 from audit.faults.stage import Stage
 from audit.goodput import HOLD_S, RECOVERY_LIMIT_S, Goodput
-from audit.record import Clock
+from audit.record import Clock, write_lines
 from audit.traffic import Load, Traffic
 
 ZONES = 3
 STORE_NODES = 6
-ROLLING = "rolling-restart"
+
+
+@dataclass(frozen=True)
+class Upgrade:
+    earlier_tree: Path
+    after_crash: bool
 
 
 @dataclass
@@ -28,7 +34,7 @@ class Plan:
     load: Load
     rounds: list[str]
     isolated: bool
-    earlier_tree: Path | None
+    upgrade: Upgrade | None
     old_keys: bool
 
 
@@ -37,7 +43,9 @@ class Conductor:
         self._plan = plan
         self._clock = Clock(time.monotonic())
         topology = office.TOPOLOGY if plan.old_keys else Path(__file__).with_name("topology.yaml")
-        self._cluster = Cluster(plan.earlier_tree or plan.tree, plan.scratch / "cluster", topology)
+        first_tree = plan.upgrade.earlier_tree if plan.upgrade else plan.tree
+        self._topology = topology
+        self._cluster = Cluster(first_tree, plan.scratch / "cluster", topology)
         self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
         self._skipped: dict[str, str] = {}
         self._exited: list[str] = []
@@ -45,6 +53,8 @@ class Conductor:
     def run(self) -> None:
         seed = self._plan.load.seed
         stage = Stage(self._cluster, self._network(), self._disks(), self._clock, seed)
+        if "foreign-disks" in self._plan.rounds:
+            stranger.leave_data(self._plan.tree, stage.stranger, self._topology)
         try:
             self._cluster.up()
             self._under_load(stage)
@@ -86,29 +96,36 @@ class Conductor:
             if plan.old_keys
             else Traffic(self._cluster, plan.load, self._clock, plan.out)
         )
+        if plan.upgrade:
+            traffic.before_upgrade.set()
         goodput = traffic.start()
         interrupted = ""
         try:
             for name in plan.rounds:
-                if name == ROLLING:
-                    self._cluster.tree = plan.tree
                 self._play(name, stage, goodput)
-                if self._cluster.tree != plan.tree and ROLLING not in plan.rounds:
-                    self._upgrade(stage, goodput)
+                if plan.upgrade and self._cluster.tree != plan.tree:
+                    self._upgrade(stage, plan.upgrade)
+                    traffic.before_upgrade.clear()
+                    self._settle(stage, goodput)
         except Void as cause:
             # What was acknowledged so far must still be there.
             interrupted = f"{stage.round}: {cause}"
             self._cluster.up()
         remarks = {"skipped": self._skipped, "exited": self._exited, "interrupted": interrupted}
+        write_lines(plan.out / "probes-of-rounds.jsonl", stage.probes)
         traffic.finish(stage.log, remarks)
 
-    def _upgrade(self, stage: Stage, goodput: Goodput) -> None:
-        """The earlier build is killed under load, so the new one has its log to replay."""
+    def _upgrade(self, stage: Stage, upgrade: Upgrade) -> None:
+        """Under load. After a crash, the new build has the earlier one's log to replay."""
         self._clock.say("upgrade")
         stage.round = "upgrade"
-        with stage.down("crash", self._cluster.nodes):
+        with stage.fault("upgrade", self._cluster.nodes):
+            if upgrade.after_crash:
+                self._cluster.kill(self._cluster.nodes)
+            else:
+                self._cluster.command("down")
             self._cluster.tree = self._plan.tree
-        self._settle(stage, goodput)
+            self._cluster.up()
 
     def _play(self, name: str, stage: Stage, goodput: Goodput) -> None:
         if reason := self._lacking.get(ROUNDS[name].needs):

@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from enum import StrEnum, auto
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,24 @@ Json = dict[str, Any]
 WRITES = frozenset({"checkout", "refund", "top_up", "cart_add", "cart_remove", "price"})
 BUSY_STATUSES = frozenset({429, 503, 504})
 SILENT = 0
+
+
+class Manner(StrEnum):
+    """How a caller behaves. The first three follow docs/client.md."""
+
+    POLITE = auto()
+    # Behind a balancer, so that its tickets reach any gateway.
+    ROAMING = auto()
+    # Gives each attempt all of its patience.
+    PATIENT = auto()
+    # Marks nothing, ignores hints, and retries every second.
+    STOCK = auto()
+    # Marks nothing, and returns after the whole seconds of Retry-After.
+    OBEDIENT = auto()
+    # As the last, with the longest deadline.
+    WAITING = auto()
+    # Names the longest deadline, and hangs up within a second.
+    LEAVING = auto()
 
 
 @dataclass(frozen=True)
@@ -78,9 +97,13 @@ class Call:
     key: str = ""
     planned: float = 0.0
     late_s: float = 0.0
-    stock: bool = False
+    manner: Manner = Manner.STOCK
     abandoned: bool = False
     attempts: list[Attempt] = field(default_factory=list)
+
+    @property
+    def stock(self) -> bool:
+        return self.manner not in (Manner.POLITE, Manner.ROAMING, Manner.PATIENT)
 
     @property
     def answer(self) -> Attempt | None:

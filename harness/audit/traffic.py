@@ -10,7 +10,8 @@ from pathlib import Path
 from audit import probes
 from audit.cluster import Listing, Void
 from audit.goodput import Goodput, Tally
-from audit.load.worker import CALLERS, Assignment, work
+from audit.load.callers import CALLERS
+from audit.load.worker import Assignment, work
 from audit.record import Clock, Fault, Json, write_lines
 from audit.scraper import Prober, Scraper
 
@@ -32,6 +33,7 @@ class Traffic:
         self._cluster, self._load, self._clock, self._out = cluster, load, clock, out
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
+        self.before_upgrade = forking.Event()
         callers = CALLERS[load.callers]
         cost = TLS_COST if cluster.tier("gateway")[0].url.startswith("https") else 1
         count = -(-load.rate_per_s * cost // RATE_PER_WORKER)
@@ -48,6 +50,7 @@ class Traffic:
                 tally=Tally(),
                 trading=forking.Event(),
                 stop=self._stop,
+                before_upgrade=self.before_upgrade,
             )
             for index in range(count)
         ]

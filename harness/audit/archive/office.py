@@ -24,6 +24,8 @@ class Office:
         self._cluster, self._seed, self._clock, self._out = cluster, seed, clock, out
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
+        # The clerks send every key again in any case.
+        self.before_upgrade = forking.Event()
         self._tallies = [Tally() for _ in range(CLERKS)]
         self._clerks = [
             forking.Process(target=self._work, args=(index,), daemon=True)

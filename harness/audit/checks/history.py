@@ -13,6 +13,7 @@ from audit.record import Call, Checkup, Fault, Sample, read_calls, read_lines
 # Once goodput is back, the cluster counts as healthy after this long.
 SETTLING_S = 3.0
 STARVED_LAG_S = 0.05
+LONGEST_CALL_S = 30
 
 
 @dataclass

@@ -1,7 +1,7 @@
 """Goodput comes back in time, and until then refusals are quick."""
 
 from audit.checks.finding import Finding, percentile
-from audit.checks.history import History, PlayedRound
+from audit.checks.history import LONGEST_CALL_S, History, PlayedRound
 from audit.goodput import ALL, CHECKOUTS, RECOVERY_LIMIT_S
 from audit.record import BUSY_STATUSES, Attempt
 
@@ -65,7 +65,7 @@ def _latency_s(history: History, attempt: Attempt) -> float:
 def refusals(history: History, played: PlayedRound) -> list[Attempt]:
     return [
         attempt
-        for call in history.between(played.start - 15, played.recovered)
+        for call in history.between(played.start - LONGEST_CALL_S, played.recovered)
         for attempt in call.attempts
         if played.start <= attempt.sent <= played.recovered and _is_refusal(attempt)
     ]

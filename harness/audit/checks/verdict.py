@@ -20,7 +20,8 @@ from audit.checks.operation import demand, gentle_restarts, health
 from audit.checks.prices import prices
 from audit.checks.results import results
 from audit.checks.recovery import recovery, refusal_latencies, spared_by_the_ledger
-from audit.record import Json
+from audit.checks.waiting import booked_returns, hang_ups, served_after_waiting
+from audit.record import WRITES, Json
 
 PASSED, BROKEN, BAD_USAGE, VOID = 0, 1, 2, 3
 CASES_SHOWN = 3
@@ -41,6 +42,9 @@ def findings_of(history: History) -> list[Finding]:
         deadlines(history, keys),
         *recovery(history),
         spared_by_the_ledger(history),
+        served_after_waiting(history),
+        hang_ups(history, keys),
+        *booked_returns(history),
         health(history),
         demand(history),
         gentle_restarts(history),
@@ -48,6 +52,7 @@ def findings_of(history: History) -> list[Finding]:
         results(history),
         declines(history, books, accounts),
         keys.replays,
+        _old_keys(history),
         feeds(history, books),
         *balances(history, books, accounts),
         *prices(history, keys),
@@ -56,10 +61,21 @@ def findings_of(history: History) -> list[Finding]:
     ]
 
 
+def _old_keys(history: History) -> Finding:
+    """The final writes are replays. `Keys` compares their answers with the first ones."""
+    finding = Finding("every key of the earlier release replays", "writes")
+    for call in (call for call in history.final if call.kind in WRITES):
+        answer = call.answer
+        known = answer and (answer.status == 410 or "idempotent-replayed" in answer.headers)
+        finding.require(known, "no replay", call)
+    return finding
+
+
 def _survival(history: History) -> Finding:
     finding = Finding("the cluster outlives the faults", "final reads")
     for call in history.final:
-        finding.require(call.succeeded, "not answered in 60 s", call)
+        answered = call.answer if call.kind in WRITES else call.succeeded
+        finding.require(answered, "not answered in 60 s", call)
     return _with_mishaps(finding, history.run)
 
 
@@ -70,17 +86,17 @@ def _with_mishaps(finding: Finding, remarks: Json) -> Finding:
 
 
 def _print_rounds(history: History) -> None:
-    print(f"\n{'Round':16}{'From':>7}{'To':>7}{'Recovery':>10}{'Refusals':>10}", end="")
+    print(f"\n{'Round':18}{'From':>7}{'To':>7}{'Recovery':>10}{'Refusals':>10}", end="")
     print(f"{'Their p99':>11}{'Generator lag p99':>19}")
     for played in history.rounds:
         took = "never" if played.recovery_s is None else f"{played.recovery_s:.1f} s"
         latencies = refusal_latencies(history, played)
         p99_ms = percentile(latencies, 0.99) * 1000
         lag_ms = history.lag_p99_s(played.start, played.end + (played.recovery_s or 0)) * 1000
-        print(f"{played.name:16}{played.start:7.1f}{played.end:7.1f}{took:>10}", end="")
+        print(f"{played.name:18}{played.start:7.1f}{played.end:7.1f}{took:>10}", end="")
         print(f"{len(latencies):10,}{p99_ms:8.0f} ms{lag_ms:16.0f} ms")
     for name, reason in history.run["skipped"].items():
-        print(f"{name:16}not tested: it {reason}")
+        print(f"{name:18}not tested: it {reason}")
 
 
 def judge(folder: Path) -> int:
@@ -103,7 +119,8 @@ def judge_old_keys(folder: Path) -> int:
     remarks = json.loads((folder / "old-keys.json").read_text())
     faults = len((folder / "faults.jsonl").read_text().splitlines())
     survival = Finding("the cluster outlives the faults", "faults", checked=faults)
-    findings = [*office.findings_in(folder), _with_mishaps(survival, remarks)]
+    noted = [finding for finding in probes(folder) if finding.checked]
+    findings = [*office.findings_in(folder), *noted, _with_mishaps(survival, remarks)]
     _print_cases(findings)
     return _conclude(findings, "the old keys")
 

@@ -49,9 +49,9 @@ class Review:
         least, most = paid[Count.GOOD], paid[Count.SENT] - paid[Count.REFUSED]
         right = least <= takings <= most
         figure = f"{takings:,} paid, {least:,} applied, {paid[Count.REFUSED]:,} refused"
-        self.probes.append(Probe("books", "takings", f"{least} to {most}", figure, right, figure))
+        self.probes.append(Probe("takings", "takings", f"{least} to {most}", figure, right, figure))
         wrong = whole[Count.WRONG]
-        self.probes.append(Probe("books", "wrong or without a hint", "0", str(wrong), not wrong))
+        self.probes.append(Probe("takings", "wrong or without a hint", "0", str(wrong), not wrong))
 
     def priority(self, span: Span) -> None:
         good = span.of(Stream.CHECKOUT).share(Count.GOOD)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from audit.cluster import Node, Void
+from audit.faults import wrong_disks
 from audit.faults.ballast import outgrow_log
 from audit.faults.stage import Stage
 
@@ -101,7 +102,7 @@ def replaced_disks(stage: Stage) -> None:
 
 
 def rolling_restart(stage: Stage) -> None:
-    """The runbook's way to upgrade. Halfway, both leaders freeze, so two releases must elect."""
+    """The runbook's way. Halfway, both leaders freeze."""
     nodes = stage.random.sample(stage.cluster.nodes, len(stage.cluster.nodes))
     for index, node in enumerate(nodes):
         if index == len(nodes) // 2:
@@ -154,6 +155,10 @@ ROUNDS = {
         Round(power_loss, needs="disks"),
         Round(replaced_disks),
         Round(lost_disks),
+        Round(wrong_disks.foreign_disks),
+        Round(wrong_disks.half_copied_disks),
+        Round(wrong_disks.mixed_disks),
+        Round(wrong_disks.rotten_disks),
         Round(blackout, needs="disks"),
         Round(rolling_restart, only_by_name=True),
         Round(checkpoints, needs="h2load", only_by_name=True),

@@ -8,7 +8,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from audit.caller import Probe
 from audit.cluster import Cluster, Node, Void, shell
+from audit.faults import folders
 from audit.faults.disks import Disk
 from audit.faults.network import Network
 from audit.record import Clock, Fault
@@ -24,6 +26,9 @@ class Stage:
         self.random = random.Random(f"{seed} faults")
         self.round = ""
         self.log: list[Fault] = []
+        self.probes: list[Probe] = []
+        self.stranger = cluster.folder.parent / "stranger"
+        self.say = clock.say
         self._network = network
         self._clock = clock
 
@@ -31,6 +36,9 @@ class Stage:
     def network(self) -> Network:
         assert self._network, "rounds that cut links are skipped without a network"
         return self._network
+
+    def note(self, held: bool, what: str, expected: str, got: object) -> None:
+        self.probes.append(Probe(self.round, what, expected, str(got)[:400], held))
 
     def any(self, tier: str) -> Node:
         return self.random.choice(self.cluster.tier(tier))
@@ -80,21 +88,26 @@ class Stage:
 
     def back_up(self, node: Node) -> Path:
         """A copy of the node's folder as a crash would leave it."""
-        copy = self.cluster.folder.parent / f"old-{node.name}"
+        copy = self.cluster.folder.parent / f"{self.round}-{node.name}"
         with self.cluster.frozen([node]), self.fault("backup", [node]):
             time.sleep(0.05)
             shutil.copytree(node.data_dir, copy)
         return copy
 
     def replace_disk(self, node: Node, backup: Path | None) -> None:
-        folder = node.data_dir.resolve()
-        shutil.rmtree(folder)
-        if backup:
-            shutil.move(backup, folder)
-        else:
-            folder.mkdir()
-        # An old disk holds its files for good, so a later power cut must not empty them.
-        shell("sync", "--file-system", folder)
+        folders.replace(node.data_dir.resolve(), backup)
+        self.sync(node)
+
+    def sync(self, node: Node) -> None:
+        """An old disk holds its files for good, so a later power cut must not empty them."""
+        shell("sync", "--file-system", node.data_dir.resolve())
+
+    def rebuild(self, nodes: list[Node]) -> None:
+        """The runbook's way to replace a replica."""
+        self.cluster.kill(nodes)
+        for node in nodes:
+            self.replace_disk(node, None)
+        self.cluster.start(nodes)
 
     def await_caught_up(self, node: Node) -> None:
         self._await(lambda: node.metric("tallowpay_store_rejoining") == 0, node, "caught up")

@@ -7,10 +7,12 @@ import random
 from contextlib import suppress
 
 from audit.load.wire import Gateway, Miss, Request, token
-from audit.record import Attempt, Call, Clock
+from audit.record import Attempt, Call, Clock, Manner
 
 INSISTENCE_S = 60.0
 DEFAULT_DEADLINE_S = 2.0
+LONGEST_DEADLINE_S = 30.0
+LEAVING_S = (0.2, 1.0)
 STOCK_TRIES = 4
 STOCK_PAUSE_S = 1.0
 LONGEST_GLANCE_S = 0.005
@@ -29,8 +31,24 @@ class Devices:
         self._serial = itertools.count()
         self.random = random.Random(f"{seed} {name} devices")
 
-    async def stock(self, call: Call) -> None:
-        """Marks nothing, ignores hints, and retries on a fixed schedule at any gateway."""
+    async def stock(self, call: Call, patience_s: float) -> None:
+        """None of these marks its attempts or echoes a ticket, and each goes to any gateway."""
+        if call.manner == Manner.STOCK:
+            await self._on_schedule(call)
+        elif call.manner == Manner.LEAVING:
+            await self._anywhere(call, self.random.uniform(*LEAVING_S), LONGEST_DEADLINE_S)
+            call.abandoned = call.answer is None
+        else:
+            await self._when_told(call, self.clock.now() + patience_s)
+
+    async def _when_told(self, call: Call, give_up: float) -> None:
+        deadline_s = LONGEST_DEADLINE_S if call.manner == Manner.WAITING else DEFAULT_DEADLINE_S
+        while not (attempt := await self._anywhere(call, None, deadline_s)) or not attempt.definite:
+            pause_s = int(attempt.headers.get("retry-after", 1)) if attempt else STOCK_PAUSE_S
+            if self.clock.now() + pause_s > give_up or not await self.wait(pause_s):
+                return
+
+    async def _on_schedule(self, call: Call) -> None:
         for _ in range(STOCK_TRIES):
             attempt = await self._anywhere(call)
             if (attempt and attempt.definite) or not await self.wait(STOCK_PAUSE_S):
@@ -38,8 +56,8 @@ class Devices:
 
     async def abandon(self, call: Call) -> None:
         """Hangs up, or cancels the stream, at about the time when the request is being read."""
-        abandon_s = self.random.uniform(0, LONGEST_GLANCE_S)
-        await self._anywhere(call, abandon_s)
+        call.abandoned = True
+        await self._anywhere(call, self.random.uniform(0, LONGEST_GLANCE_S))
 
     async def insist(self, call: Call) -> None:
         """Marks nothing, but waits as long as it is told to, and does not give up."""
@@ -50,11 +68,14 @@ class Devices:
                 return
             await asyncio.sleep(hint_s(attempt) if attempt and attempt.status else 0.5)
 
-    async def _anywhere(self, call: Call, abandon_s: float | None = None) -> Attempt | None:
+    async def _anywhere(
+        self, call: Call, abandon_s: float | None = None, deadline_s: float = DEFAULT_DEADLINE_S
+    ) -> Attempt | None:
         """Goes to the first gateway that takes a connection."""
-        request = self.request(call, {}, abandon_s)
+        named = {"Deadline-Ms": f"{deadline_s * 1000:.0f}"}
+        request = self.request(call, {} if deadline_s == DEFAULT_DEADLINE_S else named, abandon_s)
         for gateway in self.random.sample(self.gateways, len(self.gateways)):
-            result = await self.deliver(call, request, gateway, DEFAULT_DEADLINE_S)
+            result = await self.deliver(call, request, gateway, deadline_s)
             if isinstance(result, Attempt):
                 return result
         return None

@@ -8,7 +8,7 @@ from math import inf
 from audit.load.devices import DEFAULT_DEADLINE_S, Devices, hint_s
 from audit.load.greeting import GREETING_LIMIT_S, Reply, greet
 from audit.load.wire import PATIENT_CONNECT_LIMIT_S, Gateway, Miss
-from audit.record import Attempt, Call
+from audit.record import Attempt, Call, Manner
 
 SHORT_DEADLINE_S = 0.5
 OVERDUE_S = 0.5
@@ -54,6 +54,8 @@ class PoliteCall:
                 step = await self._after_no_connection()
 
     async def _attempt(self, wary: bool) -> Attempt | Miss:
+        if self._call.manner == Manner.PATIENT:
+            self._deadline_s = max(round(self._left_s(), 3), DEFAULT_DEADLINE_S)
         headers = {
             "Attempt": str(self._number),
             "Patience-Ms": str(max(1, int(self._left_s() * 1000))),
@@ -72,6 +74,8 @@ class PoliteCall:
         unread = attempt.status == 503 and attempt.json()["code"] == "unread"
         if self._ticket:
             self._number += 1
+            if self._call.manner == Manner.ROAMING:
+                self._gateway = self._devices.random.choice(self._devices.gateways)
             return _Next.SEND if await self._wait(hint_s(attempt), BOOKED_SPARE_S) else _Next.END
         if attempt.status and not (unread and await self._wait(hint_s(attempt))):
             return _Next.END

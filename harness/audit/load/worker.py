@@ -7,7 +7,7 @@ import random
 from collections import Counter
 from collections.abc import Awaitable, Coroutine, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any, TextIO
@@ -15,34 +15,19 @@ from typing import Any, TextIO
 from audit.cluster import Listing
 from audit.goodput import ARRIVED, GOOD, Tally
 from audit.load import requests
+from audit.load.callers import Callers
 from audit.load.devices import Devices
 from audit.load.http1 import Http1
 from audit.load.http2 import Http2
 from audit.load.market import Market
 from audit.load.polite import PoliteCall
 from audit.load.wire import Gateway
-from audit.record import WRITES, Call, Clock
+from audit.record import WRITES, Call, Clock, Manner
 
 ABANDONED_SHARE = 0.01
 FOLLOW_PAUSE_S = 0.2
 MOST_EARLY_CLOSES = 5
 READERS = 16
-
-
-@dataclass(frozen=True)
-class Callers:
-    """Varied ones also speak HTTP/2, cancel requests and follow feeds."""
-
-    varied: bool
-    stock_share: float
-    patience_s: float
-
-
-CALLERS = {
-    "plain": Callers(varied=False, stock_share=0.25, patience_s=12),
-    "varied": Callers(varied=True, stock_share=0.25, patience_s=12),
-    "library": Callers(varied=True, stock_share=0, patience_s=30),
-}
 
 
 @dataclass
@@ -58,6 +43,8 @@ class Assignment:
     tally: Tally
     trading: Event
     stop: Event
+    # While it is set, each settled write is put by to be sent again at the end.
+    before_upgrade: Event
 
 
 def work(job: Assignment) -> None:
@@ -143,13 +130,14 @@ class _Worker:
     async def _send(self, call: Call) -> Call:
         self._keyed(call)
         call.planned, call.late_s = self._job.clock.now(), self._late_s
-        call.stock = self._random.random() < self._job.callers.stock_share
+        shares = self._job.callers.shares
+        (call.manner,) = self._random.choices(list(shares), list(shares.values()))
         self._job.tally.add(ARRIVED, call.kind, call.planned)
         if self._job.callers.varied and self._random.random() < ABANDONED_SHARE:
-            call.stock = call.abandoned = True
+            call.manner = Manner.STOCK
             await self._devices.abandon(call)
         elif call.stock:
-            await self._devices.stock(call)
+            await self._devices.stock(call, self._job.callers.patience_s)
         else:
             await PoliteCall(self._devices, call, self._job.callers.patience_s).send()
         if call.answer and call.answer.good:
@@ -160,6 +148,8 @@ class _Worker:
         return call
 
     def _follow_up(self, call: Call) -> None:
+        if call.answer and call.answer.settles and self._job.before_upgrade.is_set():
+            self._last_word.append(replace(call, attempts=[]))
         outcomes = {attempt.outcome for attempt in call.attempts}
         if "unknown" in outcomes and not (call.answer and call.answer.settles):
             self._last_word.append(requests.close(call.caller, call.key))
@@ -177,7 +167,7 @@ class _Worker:
         self._early_closes -= 1
 
     async def _insist(self, call: Call, record: TextIO) -> Call:
-        call.planned, call.stock = self._job.clock.now(), True
+        call.planned, call.manner = self._job.clock.now(), Manner.STOCK
         await self._devices.insist(call)
         record.write(call.line())
         return call

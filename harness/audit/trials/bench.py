@@ -11,7 +11,7 @@ from audit.cluster import Cluster
 from audit.load.http1 import Http1
 from audit.load.http2 import Http2
 from audit.record import Clock, write_lines
-from audit.trials import http1, http2, limits, nodes
+from audit.trials import http1, http2, limits, nodes, protocols, waiting
 from audit.trials.shop import open_shop
 
 
@@ -34,7 +34,7 @@ async def _trials(cluster: Cluster, clock: Clock) -> list[Probe]:
 
     first.topic = slow.topic = "limits"
     await open_shop(first)
-    waiting = asyncio.create_task(http1.unfinished(slow))
+    unfinished = asyncio.create_task(http1.unfinished(slow))
     for trial in (limits.full_cart, limits.most_money, limits.largest_body):
         await trial(first)
 
@@ -52,7 +52,15 @@ async def _trials(cluster: Cluster, clock: Clock) -> list[Probe]:
         http2.wrong_length,
     ):
         await trial(second)
-    await waiting
+    await unfinished
+
+    first.topic = "protocols"
+    await protocols.padded_keys(first, second)
+    await protocols.same_answers(first, second)
+
+    first.topic = "waiting"
+    await waiting.outlasts_a_stall(first, cluster)
+    await waiting.expires_while_waiting(first, cluster)
 
     for node_trial in (nodes.prices, nodes.health, nodes.drain):
         second.topic = node_trial.__name__

@@ -1,0 +1,111 @@
+"""Callers who can wait are served after a stall, and those who come when told are let in."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from audit.checks.deadlines import blocks
+from audit.checks.finding import Finding
+from audit.checks.history import History, PlayedRound
+from audit.checks.keys import Keys
+from audit.record import SILENT, WRITES, Attempt, Call, Fault, Manner
+
+WAITS_OVER_S = 11
+LEAST_SERVED = 0.99
+LEAST_LET_IN = 0.9
+# A gateway takes a moment to notice a stall, and then goes on sending a few requests as probes.
+NOTICING_S = 1.0
+MOST_PROBES = 0.05
+HANGING_UP_S = 0.2
+LEAST_CASES = 30
+_TIER_STALLS = ("freeze pricing", "freeze ledger", "freeze store")
+
+
+def _stalled(history: History, fault: Fault) -> Iterator[tuple[Call, Attempt]]:
+    """The first attempts of writes that could have waited for the frozen tier."""
+    for call in history.between(fault.start, fault.end):
+        for attempt in call.attempts[:1] if call.kind in WRITES else ():
+            if attempt.deadline_s > WAITS_OVER_S and blocks(fault, call, attempt):
+                yield call, attempt
+
+
+def _alone(history: History, fault: Fault) -> bool:
+    """A later fault of the same round can cut the waiting short."""
+    return fault.kind in _TIER_STALLS and sum(f.round == fault.round for f in history.faults) == 1
+
+
+def served_after_waiting(history: History) -> Finding:
+    finding = Finding("a long deadline outlasts a stall", "stalls")
+    shares = []
+    for fault in (fault for fault in history.faults if _alone(history, fault)):
+        waiters = [(call, a) for call, a in _stalled(history, fault) if not call.abandoned]
+        if len(waiters) >= LEAST_CASES:
+            unserved = [call for call, attempt in waiters if not attempt.definite]
+            shares.append(1 - len(unserved) / len(waiters))
+            what = f"{len(unserved)} of {len(waiters)} were not served in {fault.round}"
+            starved = history.starved(fault.start, fault.end + WAITS_OVER_S)
+            finding.require(shares[-1] >= LEAST_SERVED, what, *unserved[:3], starved=starved)
+    finding.note = f"at least {min(shares):.1%} served" if shares else ""
+    return finding
+
+
+def hang_ups(history: History, keys: Keys) -> Finding:
+    finding = Finding("a caller who hangs up leaves the queue", "stalls")
+    applied = {effect.attempt.id for effect in keys.effects}
+    notes = []
+    for fault in (fault for fault in history.faults if fault.kind in _TIER_STALLS):
+        gone = [
+            call
+            for call, attempt in _stalled(history, fault)
+            if call.manner == Manner.LEAVING and attempt.status == SILENT
+            if fault.start + NOTICING_S < attempt.sent and attempt.ended + HANGING_UP_S < fault.end
+        ]
+        if len(gone) >= LEAST_CASES:
+            served = [call for call in gone if call.attempts[0].id in applied]
+            notes.append(f"{len(served)} of {len(gone)}")
+            what = f"{notes[-1]} were applied all the same in {fault.round}"
+            finding.require(len(served) <= MOST_PROBES * len(gone), what, *served[:3])
+    finding.note = "applied: " + ", ".join(notes) if notes else ""
+    return finding
+
+
+def booked_returns(history: History) -> list[Finding]:
+    return [
+        _let_in(history, Manner.ROAMING, "a ticket is good at any gateway"),
+        _let_in(history, Manner.OBEDIENT, "a caller who comes when told needs no ticket"),
+    ]
+
+
+def _let_in(history: History, manner: Manner, promise: str) -> Finding:
+    finding = Finding(promise, "rounds")
+    returns: dict[str, list[tuple[Call, Attempt]]] = defaultdict(list)
+    for call in (call for call in history.organic if call.manner == manner):
+        for refusal, retry in pairwise(call.attempts):
+            elsewhere = manner == Manner.OBEDIENT or retry.gateway != refusal.gateway
+            if "retry-ticket" in refusal.headers and elsewhere:
+                if played := _booking_round(history, manner, refusal, retry):
+                    returns[played.name].append((call, retry))
+    shares = []
+    for name, tries in returns.items():
+        if len(tries) >= LEAST_CASES:
+            turned_away = [call for call, retry in tries if not retry.definite]
+            shares.append(1 - len(turned_away) / len(tries))
+            what = f"{len(turned_away)} of {len(tries)} were turned away after {name}"
+            sent = [retry.sent for _, retry in tries]
+            starved = history.starved(min(sent), max(sent))
+            finding.require(shares[-1] >= LEAST_LET_IN, what, *turned_away[:3], starved=starved)
+    finding.note = f"at least {min(shares):.1%} let in" if shares else ""
+    return finding
+
+
+def _booking_round(
+    history: History, manner: Manner, refusal: Attempt, retry: Attempt
+) -> PlayedRound | None:
+    """Only if the caller returns to a healthy cluster before the next round begins."""
+    begun = [played for played in history.rounds if played.start <= retry.sent]
+    if not begun or refusal.ended < begun[-1].start or not history.healthy(retry.sent, retry.ended):
+        return None
+    # Without a ticket the booking is only in the gateways' memory.
+    harmed = (node for f in history.faults if f.round == begun[-1].name for node in f.nodes)
+    forgotten = manner == Manner.OBEDIENT and any(node.startswith("gateway") for node in harmed)
+    return None if forgotten else begun[-1]

@@ -1,0 +1,1 @@
+"""What an operator does in a year, and the mistakes made on the way."""

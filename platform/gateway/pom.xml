@@ -53,10 +53,6 @@
       </exclusions>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-client</artifactId>
       <version>${project.version}</version>

@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Outbound;
+import dev.tallowpay.gateway.json.JsonWriter;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import io.netty.util.AsciiString;
@@ -14,6 +15,7 @@ import java.lang.System.Logger.Level;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +63,8 @@ final class Answers {
     /** It depends on neither load nor other tiers, or a balancer would drop every gateway over a stall behind them. */
     Outbound readiness(boolean ready) {
         return ready
-                ? new Outbound(200, JSON, writer.object(json -> json.writeStringField("state", "ready")))
+                ? new Outbound(
+                        200, JSON, writer.begin().member("state", "ready").finish())
                 : hinted(problem(Problem.UNAVAILABLE, "this gateway is stopping", _ -> {}), 0, null);
     }
 
@@ -78,10 +81,7 @@ final class Answers {
             }
             Outbound settled = response.hasDecline()
                     ? declined(response).with(Header.OUTCOME, NOT_APPLIED)
-                    : new Outbound(
-                                    Results.status(response),
-                                    JSON,
-                                    writer.object(json -> Results.write(json, response, caller)))
+                    : new Outbound(Results.status(response), JSON, Results.write(writer, response, caller))
                             .with(Header.OUTCOME, write ? APPLIED : null);
             return settled.with(Header.REPLAYED, response.getReplayed() ? "true" : null);
         } catch (RuntimeException e) {
@@ -107,7 +107,7 @@ final class Answers {
                 + "nothing was done, and trying again takes a new key";
         return problem(problem, detail, json -> {
             if (differs) {
-                json.writeNumberField("total", decline.getTotal());
+                json.member("total", decline.getTotal());
             }
             Results.requestId(json, response);
         });
@@ -121,7 +121,7 @@ final class Answers {
                 problem(
                         Problem.UNKNOWN_PRODUCT,
                         "the merchant has set no price for the sku " + rejection.getSubject(),
-                        json -> json.writeStringField("sku", rejection.getSubject()));
+                        json -> json.member("sku", rejection.getSubject()));
             case TOTAL_TOO_LARGE ->
                 problem(Problem.TOTAL_TOO_LARGE, "a total may be " + Limits.MAX_AMOUNT + " at most", _ -> {});
             case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", _ -> {});
@@ -177,14 +177,14 @@ final class Answers {
                 .with(Header.RETRY_TICKET, ticket);
     }
 
-    private Outbound problem(Problem problem, String detail, JsonWriter.Members more) {
-        return new Outbound(problem.status, PROBLEM_JSON, writer.object(json -> {
-            json.writeStringField("type", "urn:tallowpay:problem:" + problem.code);
-            json.writeStringField("title", problem.title);
-            json.writeNumberField("status", problem.status);
-            json.writeStringField("code", problem.code);
-            json.writeStringField("detail", detail);
-            more.write(json);
-        }));
+    private Outbound problem(Problem problem, String detail, Consumer<JsonWriter> more) {
+        writer.begin()
+                .member("type", "urn:tallowpay:problem:" + problem.code)
+                .member("title", problem.title)
+                .member("status", problem.status)
+                .member("code", problem.code)
+                .member("detail", detail);
+        more.accept(writer);
+        return new Outbound(problem.status, PROBLEM_JSON, writer.finish());
     }
 }

@@ -1,86 +1,71 @@
 package dev.tallowpay.gateway.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.util.List;
+import dev.tallowpay.gateway.json.JsonCursor;
+import dev.tallowpay.gateway.json.JsonCursor.Kind;
+import dev.tallowpay.gateway.json.MalformedJson;
+import dev.tallowpay.gateway.json.Names;
+import java.util.Arrays;
 
 /** Reads a body strictly: a value of the wrong type, or a member that is unknown, repeated or missing, is an error. */
 final class JsonReader {
     /** Reads a whole body. */
     interface Body<T> {
-        T read(JsonReader json) throws IOException, BadRequest;
+        T read(JsonReader json) throws MalformedJson, BadRequest;
     }
 
     /** Reads the value of the named member. */
     interface Member {
-        void read(String name) throws IOException, BadRequest;
+        void read(String name) throws MalformedJson, BadRequest;
     }
 
     /** Reads one element of an array. */
     interface Element {
-        void read() throws IOException, BadRequest;
+        void read() throws MalformedJson, BadRequest;
     }
 
     private static final int MAX_ECHOED_CHARS = 64;
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+    private static final String WHOLE = "a whole number, without a fraction or an exponent";
 
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .build();
+    private final JsonCursor cursor;
 
-    private final JsonParser parser;
-
-    private JsonReader(JsonParser parser) {
-        this.parser = parser;
+    private JsonReader(JsonCursor cursor) {
+        this.cursor = cursor;
     }
 
     static <T> T parse(byte[] bytes, Body<T> body) throws BadRequest {
-        try (JsonParser parser = JSON.createParser(textOf(bytes))) {
-            if (parser.nextToken() == null) {
+        JsonCursor cursor = new JsonCursor(bytes, startOfText(bytes));
+        try {
+            if (cursor.atEnd()) {
                 throw Problem.MALFORMED_JSON.because("the body is empty");
             }
-            T value = body.read(new JsonReader(parser));
-            if (parser.nextToken() != null) {
+            T value = body.read(new JsonReader(cursor));
+            if (!cursor.atEnd()) {
                 throw Problem.MALFORMED_JSON.because("there is more after the end of the JSON object");
             }
             return value;
-        } catch (IOException e) {
-            JsonLocation at = e instanceof JsonProcessingException syntax ? syntax.getLocation() : null;
-            throw Problem.MALFORMED_JSON.because("the body is not JSON in UTF-8"
-                    + (at == null ? "" : " near line " + at.getLineNr() + ", column " + at.getColumnNr()));
+        } catch (MalformedJson e) {
+            throw Problem.MALFORMED_JSON.because("the body cannot be read: " + e.getMessage());
         }
     }
 
-    /** Jackson's own decoding takes overlong forms, which would give one name several spellings. */
-    private static String textOf(byte[] bytes) throws BadRequest {
-        int start = bytes.length < 2 ? 0 : (bytes[0] & 0xff) << 8 | (bytes[1] & 0xff);
-        switch (start) {
+    private static int startOfText(byte[] bytes) throws BadRequest {
+        int mark = BYTE_ORDER_MARK.length;
+        return switch (bytes.length < mark ? 0 : ((bytes[0] & 0xff) << 8) | (bytes[1] & 0xff)) {
             case 0x1f8b -> throw Problem.ENCODED_BODY.because("the body is gzipped; send the JSON itself");
             case 0xfffe, 0xfeff ->
                 throw Problem.MALFORMED_JSON.because("the body has the byte order mark of UTF-16, and must be UTF-8");
-            default -> {}
-        }
-        try {
-            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-            return text.startsWith("\uFEFF") ? text.substring(1) : text;
-        } catch (CharacterCodingException e) {
-            throw Problem.MALFORMED_JSON.because("the body is not UTF-8");
-        }
+            case 0xefbb -> Arrays.equals(bytes, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+            default -> 0;
+        };
     }
 
     /** Reads an object that has exactly these members, in any order. */
-    void object(String what, List<String> names, Member member) throws IOException, BadRequest {
-        expect(JsonToken.START_OBJECT, what, "an object");
+    void object(String what, Names names, Member member) throws MalformedJson, BadRequest {
+        expect(Kind.OBJECT, what, "an object");
         int seen = 0;
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        for (cursor.open(); cursor.nextMember(); ) {
+            String name = cursor.name(names);
             int index = names.indexOf(name);
             if (index < 0) {
                 String echo = name.length() <= MAX_ECHOED_CHARS ? name : "a very long name";
@@ -90,7 +75,6 @@ final class JsonReader {
                 throw Problem.INVALID_FIELD.because(name + " is given more than once");
             }
             seen |= 1 << index;
-            parser.nextToken();
             member.read(name);
         }
         int missing = Integer.numberOfTrailingZeros(~seen);
@@ -99,29 +83,35 @@ final class JsonReader {
         }
     }
 
-    void array(String what, Element element) throws IOException, BadRequest {
-        expect(JsonToken.START_ARRAY, what, "an array");
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
+    void array(String what, Element element) throws MalformedJson, BadRequest {
+        expect(Kind.ARRAY, what, "an array");
+        for (cursor.open(); cursor.nextElement(); ) {
             element.read();
         }
     }
 
-    String string(String what) throws IOException, BadRequest {
-        expect(JsonToken.VALUE_STRING, what, "a string");
-        return parser.getText();
+    String string(String what) throws MalformedJson, BadRequest {
+        expect(Kind.STRING, what, "a string");
+        return cursor.string();
     }
 
-    long integer(String what) throws IOException, BadRequest {
-        expect(JsonToken.VALUE_NUMBER_INT, what, "a whole number, without a fraction or an exponent");
-        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+    long integer(String what) throws MalformedJson, BadRequest {
+        expect(Kind.NUMBER, what, WHOLE);
+        long value = cursor.wholeNumber();
+        if (value == JsonCursor.NOT_WHOLE) {
+            throw Problem.INVALID_FIELD.because(what + " must be " + WHOLE);
+        }
+        if (value == JsonCursor.TOO_LARGE) {
             throw Problem.INVALID_FIELD.because(what + " is out of range");
         }
-        return parser.getLongValue();
+        return value;
     }
 
-    private void expect(JsonToken token, String what, String kind) throws BadRequest {
-        if (parser.currentToken() != token) {
-            throw Problem.INVALID_FIELD.because(what + " must be " + kind);
+    private void expect(Kind kind, String what, String description) throws MalformedJson, BadRequest {
+        if (cursor.peek() != kind) {
+            // Text that is no value at all is a fault of syntax, and not of type.
+            cursor.skip();
+            throw Problem.INVALID_FIELD.because(what + " must be " + description);
         }
     }
 }

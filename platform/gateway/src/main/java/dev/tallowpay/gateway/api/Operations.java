@@ -12,19 +12,20 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.TopUp;
-import java.io.IOException;
+import dev.tallowpay.gateway.json.MalformedJson;
+import dev.tallowpay.gateway.json.Names;
 import java.util.List;
 
 /** Reads what a request asks for from its path, query and body. */
 final class Operations {
     private static final String BODY = "the body";
-    private static final List<String> QUOTE = List.of("merchant", "items");
-    private static final List<String> CHECKOUT = List.of("merchant", "items", "expected_total");
-    private static final List<String> ITEM = List.of("sku", "quantity");
-    private static final List<String> CART_LINE = List.of("merchant", "sku", "quantity");
-    private static final List<String> PRICE = List.of("price");
-    private static final List<String> REFUND = List.of("order_id", "amount");
-    private static final List<String> TOP_UP = List.of("shopper", "amount");
+    private static final Names QUOTE = new Names("merchant", "items");
+    private static final Names CHECKOUT = new Names("merchant", "items", "expected_total");
+    private static final Names ITEM = new Names("sku", "quantity");
+    private static final Names CART_LINE = new Names("merchant", "sku", "quantity");
+    private static final Names PRICE = new Names("price");
+    private static final Names REFUND = new Names("order_id", "amount");
+    private static final Names TOP_UP = new Names("shopper", "amount");
     private static final List<String> PAGE = List.of("after", "limit");
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
 
@@ -64,7 +65,7 @@ final class Operations {
         };
     }
 
-    private static Checkout checkout(JsonReader json, List<String> members) throws IOException, BadRequest {
+    private static Checkout checkout(JsonReader json, Names members) throws MalformedJson, BadRequest {
         Checkout.Builder checkout = Checkout.newBuilder();
         Basket.Builder basket = Basket.newBuilder();
         json.object(BODY, members, name -> {
@@ -77,7 +78,7 @@ final class Operations {
         return checkout.setBasket(basket).build();
     }
 
-    private static Item item(JsonReader json) throws IOException, BadRequest {
+    private static Item item(JsonReader json) throws MalformedJson, BadRequest {
         Item.Builder item = Item.newBuilder();
         json.object("an item", ITEM, name -> {
             switch (name) {
@@ -88,7 +89,7 @@ final class Operations {
         return item.build();
     }
 
-    private static CartLine.Builder cartLine(JsonReader json) throws IOException, BadRequest {
+    private static CartLine.Builder cartLine(JsonReader json) throws MalformedJson, BadRequest {
         CartLine.Builder line = CartLine.newBuilder();
         json.object(BODY, CART_LINE, name -> {
             switch (name) {
@@ -100,13 +101,13 @@ final class Operations {
         return line;
     }
 
-    private static SetPrice.Builder price(JsonReader json) throws IOException, BadRequest {
+    private static SetPrice.Builder price(JsonReader json) throws MalformedJson, BadRequest {
         SetPrice.Builder price = SetPrice.newBuilder();
         json.object(BODY, PRICE, name -> price.setPrice(json.integer(name)));
         return price;
     }
 
-    private static Refund.Builder refund(JsonReader json) throws IOException, BadRequest {
+    private static Refund.Builder refund(JsonReader json) throws MalformedJson, BadRequest {
         Refund.Builder refund = Refund.newBuilder();
         json.object(BODY, REFUND, name -> {
             switch (name) {
@@ -117,7 +118,7 @@ final class Operations {
         return refund;
     }
 
-    private static TopUp.Builder topUp(JsonReader json) throws IOException, BadRequest {
+    private static TopUp.Builder topUp(JsonReader json) throws MalformedJson, BadRequest {
         TopUp.Builder topUp = TopUp.newBuilder();
         json.object(BODY, TOP_UP, name -> {
             switch (name) {

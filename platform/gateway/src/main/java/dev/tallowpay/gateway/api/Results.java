@@ -1,12 +1,11 @@
 package dev.tallowpay.gateway.api;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.QuoteLine;
 import dev.tallowpay.domain.Response;
-import java.io.IOException;
+import dev.tallowpay.gateway.json.JsonWriter;
 
 /**
  * The JSON of successful answers. A write's body depends on nothing but the stored result, which is what makes a
@@ -22,29 +21,29 @@ final class Results {
         };
     }
 
-    static void write(JsonGenerator json, Response response, String caller) throws IOException {
+    static byte[] write(JsonWriter json, Response response, String caller) {
+        json.begin();
         switch (response.getResultCase()) {
             case PRICE_SET -> {
-                json.writeStringField("sku", response.getPriceSet().getSku());
-                json.writeNumberField("price", response.getPriceSet().getPrice());
+                json.member("sku", response.getPriceSet().getSku());
+                json.member("price", response.getPriceSet().getPrice());
             }
             case ADDED_TO_CART -> cartLine(json, response.getAddedToCart(), "added");
             case CART -> cart(json, response.getCart());
             case RECEIPT -> {
-                json.writeStringField("order_id", response.getReceipt().getOrderId());
-                json.writeNumberField("total", response.getReceipt().getTotal());
+                json.member("order_id", response.getReceipt().getOrderId());
+                json.member("total", response.getReceipt().getTotal());
             }
             case REFUNDED -> {
-                json.writeStringField("order_id", response.getRefunded().getOrderId());
-                json.writeNumberField("amount", response.getRefunded().getAmount());
+                json.member("order_id", response.getRefunded().getOrderId());
+                json.member("amount", response.getRefunded().getAmount());
             }
             case TOPPED_UP -> {
-                json.writeStringField("shopper", response.getToppedUp().getShopper());
-                json.writeNumberField("amount", response.getToppedUp().getAmount());
+                json.member("shopper", response.getToppedUp().getShopper());
+                json.member("amount", response.getToppedUp().getAmount());
             }
             case QUOTE -> quote(json, response.getQuote());
-            case ACCOUNT ->
-                json.writeNumberField("balance", response.getAccount().getBalance());
+            case ACCOUNT -> json.member("balance", response.getAccount().getBalance());
             case ORDERS -> new Pages(json).orders(response.getOrders(), caller);
             case EVENTS -> new Pages(json).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);
@@ -52,16 +51,17 @@ final class Results {
                 throw new IllegalArgumentException(response.getResultCase() + " is no success");
         }
         requestId(json, response);
+        return json.finish();
     }
 
-    static void requestId(JsonGenerator json, Response response) throws IOException {
+    static void requestId(JsonWriter json, Response response) {
         if (!response.getRequestId().isEmpty()) {
-            json.writeStringField("request_id", response.getRequestId());
+            json.member("request_id", response.getRequestId());
         }
     }
 
-    private static void keyState(JsonGenerator json, Response response) throws IOException {
-        json.writeStringField(
+    private static void keyState(JsonWriter json, Response response) {
+        json.member(
                 "state",
                 switch (response.getKeyState()) {
                     case KEY_STATE_APPLIED -> "applied";
@@ -69,36 +69,36 @@ final class Results {
                     case KEY_STATE_OPEN, UNRECOGNIZED -> "open";
                 });
         if (response.getRequestId().isEmpty()) {
-            json.writeNullField("request_id");
+            json.nullMember("request_id");
         }
     }
 
-    private static void cart(JsonGenerator json, Cart cart) throws IOException {
-        json.writeArrayFieldStart("items");
+    private static void cart(JsonWriter json, Cart cart) {
+        json.beginArray("items");
         for (CartLine line : cart.getLinesList()) {
-            json.writeStartObject();
+            json.beginObject();
             cartLine(json, line, "quantity");
-            json.writeEndObject();
+            json.endObject();
         }
-        json.writeEndArray();
+        json.endArray();
     }
 
-    private static void cartLine(JsonGenerator json, CartLine line, String quantityName) throws IOException {
-        json.writeStringField("merchant", line.getMerchant());
-        json.writeStringField("sku", line.getSku());
-        json.writeNumberField(quantityName, line.getQuantity());
+    private static void cartLine(JsonWriter json, CartLine line, String quantityName) {
+        json.member("merchant", line.getMerchant());
+        json.member("sku", line.getSku());
+        json.member(quantityName, line.getQuantity());
     }
 
-    private static void quote(JsonGenerator json, Quote quote) throws IOException {
-        json.writeNumberField("total", quote.getTotal());
-        json.writeArrayFieldStart("items");
+    private static void quote(JsonWriter json, Quote quote) {
+        json.member("total", quote.getTotal());
+        json.beginArray("items");
         for (QuoteLine line : quote.getLinesList()) {
-            json.writeStartObject();
-            json.writeStringField("sku", line.getSku());
-            json.writeNumberField("quantity", line.getQuantity());
-            json.writeNumberField("price", line.getPrice());
-            json.writeEndObject();
+            json.beginObject();
+            json.member("sku", line.getSku());
+            json.member("quantity", line.getQuantity());
+            json.member("price", line.getPrice());
+            json.endObject();
         }
-        json.writeEndArray();
+        json.endArray();
     }
 }

@@ -2,8 +2,8 @@ package dev.tallowpay.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.gateway.json.JsonWriter;
 import java.time.Instant;
 import java.util.Base64;
 import javax.crypto.Mac;
@@ -15,6 +15,7 @@ public final class TokenMint {
     static final String HEADER = encode("{\"alg\":\"HS256\",\"typ\":\"JWT\"}");
 
     private final Mac mac;
+    private final JsonWriter json = new JsonWriter();
 
     /** Takes the bytes of the cluster's token key file. */
     public TokenMint(byte[] key) {
@@ -31,10 +32,11 @@ public final class TokenMint {
         if (fault != null) {
             throw new IllegalArgumentException(fault);
         }
-        StringBuilder claims = new StringBuilder("{\"sub\":\"");
-        JsonStringEncoder.getInstance().quoteAsString(subject, claims);
-        claims.append("\",\"exp\":").append(expiry.getEpochSecond()).append('}');
-        String signed = HEADER + "." + encode(claims.toString());
+        byte[] claims = json.begin()
+                .member("sub", subject)
+                .member("exp", expiry.getEpochSecond())
+                .finish();
+        String signed = HEADER + "." + BASE64.encodeToString(claims);
         return signed + "." + BASE64.encodeToString(mac.doFinal(signed.getBytes(UTF_8)));
     }
 

@@ -1,14 +1,12 @@
 package dev.tallowpay.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.tallowpay.domain.Requests;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import dev.tallowpay.gateway.json.JsonCursor;
+import dev.tallowpay.gateway.json.JsonCursor.Kind;
+import dev.tallowpay.gateway.json.MalformedJson;
+import dev.tallowpay.gateway.json.Names;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -34,10 +32,8 @@ public final class TokenVerifier {
     /** The token is no good, for this reason. */
     public record Invalid(String reason) implements Check {}
 
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .build();
+    private static final Names HEADER = new Names("alg", "crit");
+    private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud");
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
     private static final Base64.Decoder DECODER = Base64.getUrlDecoder();
     private static final int SIGNATURE_CHARS = 43;
@@ -76,7 +72,7 @@ public final class TokenVerifier {
                 goodHeader = Arrays.copyOfRange(text, start, headerEnd);
             }
             return checkClaims(text, headerEnd + 1, claimsEnd, nowEpochMillis / 1000.0);
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (MalformedJson | IllegalArgumentException e) {
             return new Invalid("the token's header and claims must be JSON objects in base64url, without padding");
         }
     }
@@ -102,42 +98,38 @@ public final class TokenVerifier {
         }
     }
 
-    private static boolean declaresPlainHs256(byte[] text, int start, int end) throws IOException {
+    private static boolean declaresPlainHs256(byte[] text, int start, int end) throws MalformedJson {
         boolean hs256 = false;
-        try (JsonParser header = open(text, start, end)) {
-            for (String name = header.nextFieldName(); name != null; name = header.nextFieldName()) {
-                header.nextToken();
-                if (name.equals("crit")) {
+        JsonCursor header = open(text, start, end);
+        while (header.nextMember()) {
+            switch (header.name(HEADER)) {
+                case "crit" -> {
                     return false;
-                } else if (name.equals("alg")) {
-                    hs256 = header.getText().equals("HS256");
                 }
-                header.skipChildren();
+                case "alg" -> hs256 = "HS256".equals(string(header));
+                default -> header.skip();
             }
-            checkEnd(header);
         }
+        checkEnd(header);
         return hs256;
     }
 
-    private static Check checkClaims(byte[] text, int start, int end, double nowSeconds) throws IOException {
+    private static Check checkClaims(byte[] text, int start, int end, double nowSeconds) throws MalformedJson {
         @Nullable String subject = null;
         double expiry = Double.NaN;
         double notBefore = 0;
         boolean forUs = true;
-        try (JsonParser claims = open(text, start, end)) {
-            for (String name = claims.nextFieldName(); name != null; name = claims.nextFieldName()) {
-                JsonToken value = claims.nextToken();
-                switch (name) {
-                    case "sub" -> subject = value == JsonToken.VALUE_STRING ? claims.getText() : null;
-                    case "exp" -> expiry = seconds(claims);
-                    case "nbf" -> notBefore = seconds(claims);
-                    case "aud" -> forUs = namesUs(claims);
-                    default -> {}
-                }
-                claims.skipChildren();
+        JsonCursor claims = open(text, start, end);
+        while (claims.nextMember()) {
+            switch (claims.name(CLAIMS)) {
+                case "sub" -> subject = string(claims);
+                case "exp" -> expiry = seconds(claims);
+                case "nbf" -> notBefore = seconds(claims);
+                case "aud" -> forUs = namesUs(claims);
+                default -> claims.skip();
             }
-            checkEnd(claims);
         }
+        checkEnd(claims);
         if (subject == null || Double.isNaN(expiry) || Double.isNaN(notBefore)) {
             return new Invalid("the token needs a string sub and a numeric exp, and any nbf must be numeric");
         }
@@ -154,41 +146,45 @@ public final class TokenVerifier {
         return nowSeconds >= notBefore ? new Valid(subject) : new Invalid("the token is not valid yet");
     }
 
-    private static boolean namesUs(JsonParser claims) throws IOException {
-        if (claims.currentToken() != JsonToken.START_ARRAY) {
-            return claims.getText().equals(AUDIENCE);
+    private static boolean namesUs(JsonCursor claims) throws MalformedJson {
+        if (claims.peek() != Kind.ARRAY) {
+            return AUDIENCE.equals(string(claims));
         }
         boolean named = false;
-        while (claims.nextToken() != JsonToken.END_ARRAY) {
-            named |= claims.getText().equals(AUDIENCE);
-            claims.skipChildren();
+        for (claims.open(); claims.nextElement(); ) {
+            named |= AUDIENCE.equals(string(claims));
         }
         return named;
     }
 
-    private static void checkEnd(JsonParser parser) throws IOException {
-        if (parser.nextToken() != null) {
-            throw new IOException("more follows the object");
+    private static @Nullable String string(JsonCursor json) throws MalformedJson {
+        if (json.peek() == Kind.STRING) {
+            return json.string();
         }
+        json.skip();
+        return null;
     }
 
-    private static double seconds(JsonParser claims) throws IOException {
-        return switch (claims.currentToken()) {
-            case VALUE_NUMBER_INT -> claims.getNumberValue().doubleValue();
-            case VALUE_NUMBER_FLOAT -> claims.getDoubleValue();
-            default -> Double.NaN;
-        };
+    private static double seconds(JsonCursor json) throws MalformedJson {
+        if (json.peek() == Kind.NUMBER) {
+            return json.number();
+        }
+        json.skip();
+        return Double.NaN;
     }
 
-    private static JsonParser open(byte[] text, int start, int end) throws IOException {
-        if (end > start && text[end - 1] == '=') {
-            throw new IOException("padded");
+    private static JsonCursor open(byte[] text, int start, int end) throws MalformedJson {
+        JsonCursor json = new JsonCursor(DECODER.decode(Arrays.copyOfRange(text, start, end)), 0);
+        if (json.peek() != Kind.OBJECT || text[end - 1] == '=') {
+            throw new IllegalArgumentException("padded, or not an object");
         }
-        ByteBuffer json = DECODER.decode(ByteBuffer.wrap(text, start, end - start));
-        JsonParser parser = JSON.createParser(UTF_8.newDecoder().decode(json).toString());
-        if (parser.nextToken() != JsonToken.START_OBJECT) {
-            throw new IOException("not an object");
+        json.open();
+        return json;
+    }
+
+    private static void checkEnd(JsonCursor json) {
+        if (!json.atEnd()) {
+            throw new IllegalArgumentException("more follows the object");
         }
-        return parser;
     }
 }

@@ -34,16 +34,16 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
-    private final ApiMetrics metrics;
+    private final ApiMetrics.Tally metrics;
     private final byte[] openApi = readOpenApi();
 
     private boolean draining;
 
-    public Api(TokenKeys keys, int shards, Edge edge, Clock clock, PrometheusRegistry registry) {
+    public Api(TokenKeys keys, int shards, Edge edge, Clock clock, ApiMetrics metrics) {
         this.edge = edge;
         this.clock = clock;
-        this.attempts = new AttemptReader(keys, new Placement(shards), random);
-        this.metrics = new ApiMetrics(registry);
+        this.attempts = new AttemptReader(keys, new Placement(shards), clock, random);
+        this.metrics = metrics.newTally();
     }
 
     @Override

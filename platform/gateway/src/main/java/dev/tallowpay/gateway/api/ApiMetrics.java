@@ -1,68 +1,111 @@
 package dev.tallowpay.gateway.api;
 
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
-import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts and times answers. Series are looked up once, since that costs more than updating them. */
-final class ApiMetrics {
+/** Counts and times answers. Each loop adds to plain arrays of its own, and a scrape sums them, perhaps a moment late. */
+public final class ApiMetrics {
     private static final int UNROUTED = Route.ALL.length;
     private static final int STATUSES = 600;
+    private static final double[] BOUNDS_SECONDS = {
+        0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, Double.POSITIVE_INFINITY
+    };
 
-    private final Counter responses;
-    private final Histogram durations;
-    private final @Nullable CounterDataPoint[] responseSeries = new CounterDataPoint[(UNROUTED + 1) * STATUSES];
-    private final @Nullable DistributionDataPoint[] durationSeries = new DistributionDataPoint[UNROUTED + 1];
+    /** One loop's share. */
+    static final class Tally {
+        private final long[][] responses = new long[UNROUTED + 1][STATUSES];
+        private final long[][] durations = new long[UNROUTED + 1][BOUNDS_SECONDS.length];
+        private final long[] totalMicros = new long[UNROUTED + 1];
 
-    ApiMetrics(PrometheusRegistry registry) {
-        responses = Counter.builder()
-                .name("tallowpay_http_responses_total")
-                .help("Answers to attempts, by operation and HTTP status.")
-                .labelNames("route", "code")
-                .withoutExemplars()
-                .register(registry);
-        durations = Histogram.builder()
+        /** For an answer that took no time of its own. */
+        void count(@Nullable Route route, int status) {
+            responses[indexOf(route)][status]++;
+        }
+
+        void answered(@Nullable Route route, int status, long elapsedNanos) {
+            count(route, status);
+            int bucket = 0;
+            while (elapsedNanos * 1e-9 > BOUNDS_SECONDS[bucket]) {
+                bucket++;
+            }
+            durations[indexOf(route)][bucket]++;
+            totalMicros[indexOf(route)] += elapsedNanos / 1_000;
+        }
+    }
+
+    private final List<Tally> tallies = new CopyOnWriteArrayList<>();
+
+    public ApiMetrics(PrometheusRegistry registry) {
+        registry.register(this::responses);
+        registry.register(this::durations);
+    }
+
+    Tally newTally() {
+        Tally tally = new Tally();
+        tallies.add(tally);
+        return tally;
+    }
+
+    private CounterSnapshot responses() {
+        var snapshot = CounterSnapshot.builder()
+                .name("tallowpay_http_responses")
+                .help("Answers to attempts, by operation and HTTP status.");
+        IntStream.rangeClosed(0, UNROUTED).forEach(route -> IntStream.range(0, STATUSES).forEach(status -> {
+            long count = sum(tally -> tally.responses[route][status]);
+            if (count > 0) {
+                snapshot.dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(labelsOf(route).add("code", Integer.toString(status)))
+                        .value((double) count)
+                        .build());
+            }
+        }));
+        return snapshot.build();
+    }
+
+    private HistogramSnapshot durations() {
+        var snapshot = HistogramSnapshot.builder()
                 .name("tallowpay_http_request_duration_seconds")
                 .help("Time from reading a request to answering it.")
-                .unit(Unit.SECONDS)
-                .labelNames("route")
-                .classicOnly()
-                .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
-                .withoutExemplars()
-                .register(registry);
+                .unit(Unit.SECONDS);
+        IntStream.rangeClosed(0, UNROUTED).forEach(route -> {
+            long[] counts = new long[BOUNDS_SECONDS.length];
+            Arrays.setAll(counts, bucket -> sum(tally -> tally.durations[route][bucket]));
+            if (Arrays.stream(counts).sum() > 0) {
+                snapshot.dataPoint(HistogramDataPointSnapshot.builder()
+                        .labels(labelsOf(route))
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(BOUNDS_SECONDS, counts))
+                        .sum(sum(tally -> tally.totalMicros[route]) / 1e6)
+                        .build());
+            }
+        });
+        return snapshot.build();
     }
 
-    /** For an answer that took no time of its own. */
-    void count(@Nullable Route route, int status) {
-        int index = indexOf(route);
-        CounterDataPoint count = responseSeries[index * STATUSES + status];
-        if (count == null) {
-            count = responses.labelValues(labelOf(route), Integer.toString(status));
-            responseSeries[index * STATUSES + status] = count;
+    private long sum(ToLongFunction<Tally> figure) {
+        long sum = 0;
+        for (Tally tally : tallies) {
+            sum += figure.applyAsLong(tally);
         }
-        count.inc();
-    }
-
-    void answered(@Nullable Route route, int status, long elapsedNanos) {
-        count(route, status);
-        int index = indexOf(route);
-        DistributionDataPoint duration = durationSeries[index];
-        if (duration == null) {
-            duration = durations.labelValues(labelOf(route));
-            durationSeries[index] = duration;
-        }
-        duration.observe(Unit.nanosToSeconds(elapsedNanos));
+        return sum;
     }
 
     private static int indexOf(@Nullable Route route) {
         return route == null ? UNROUTED : route.ordinal();
     }
 
-    private static String labelOf(@Nullable Route route) {
-        return route == null ? "none" : route.label;
+    private static Labels labelsOf(int route) {
+        return Labels.of("route", route == UNROUTED ? "none" : Route.ALL[route].label);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.overload.Clock;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
@@ -26,8 +28,13 @@ final class AttemptReader {
     private final Hashes hashes;
     private final Placement placement;
     private final RandomGenerator random;
+    private final Clock clock;
+    private long epochReadAt;
+    private long epochMillis = System.currentTimeMillis();
 
-    AttemptReader(TokenKeys keys, Placement placement, RandomGenerator random) {
+    AttemptReader(TokenKeys keys, Placement placement, Clock clock, RandomGenerator random) {
+        this.clock = clock;
+        this.epochReadAt = clock.nanos();
         this.tokens = new TokenVerifier(keys);
         this.hashes = new Hashes(keys.salt());
         this.placement = placement;
@@ -97,11 +104,20 @@ final class AttemptReader {
                 .subSequence(BEARER.length(), header.length(), false)
                 .trim();
         int start = token.arrayOffset();
-        return switch (tokens.check(token.array(), start, start + token.length(), System.currentTimeMillis())) {
+        return switch (tokens.check(token.array(), start, start + token.length(), epochMillis())) {
             case TokenVerifier.Valid valid -> valid.subject();
             case TokenVerifier.Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
             case TokenVerifier.Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
         };
+    }
+
+    /** Read no more often than the clock moves. */
+    private long epochMillis() {
+        if (clock.nanos() != epochReadAt) {
+            epochReadAt = clock.nanos();
+            epochMillis = System.currentTimeMillis();
+        }
+        return epochMillis;
     }
 
     private static String merchantOf(Request request) {

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.api.ApiMetrics;
+
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +36,7 @@ class EarlyRefusalTest {
 
     private final EdgeBench bench = new EdgeBench(1);
     private final Api api =
-            new Api(TokenKeys.of(Call.TOKEN_KEY), 1, bench.edge(0), bench::nanos, new PrometheusRegistry());
+            new Api(TokenKeys.of(Call.TOKEN_KEY), 1, bench.edge(0), bench::nanos, new ApiMetrics(new PrometheusRegistry()));
     private final List<Consumer<Reply>> inFlight = new ArrayList<>();
     private final List<Boolean> retries = new ArrayList<>();
     private int room;

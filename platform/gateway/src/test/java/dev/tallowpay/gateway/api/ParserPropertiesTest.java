@@ -59,7 +59,7 @@ class ParserPropertiesTest {
                 done.accept(TestGateway.receipt(attempt));
             },
             Clock.SYSTEM,
-            new PrometheusRegistry());
+            new ApiMetrics(new PrometheusRegistry()));
 
     private static Call write(String method, String target, String subject, String body) {
         return Call.of(method, target).as(subject).key("k").body(body);

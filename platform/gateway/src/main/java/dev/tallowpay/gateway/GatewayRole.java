@@ -1,10 +1,9 @@
 package dev.tallowpay.gateway;
 
-import dev.tallowpay.gateway.api.TurnClock;
-import dev.tallowpay.gateway.api.ApiMetrics;
-
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
+import dev.tallowpay.gateway.api.ApiMetrics;
+import dev.tallowpay.gateway.api.TurnClock;
 import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
@@ -21,7 +20,12 @@ public final class GatewayRole implements Role {
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
-        Api api = new Api(settings.tokenKeys(), node.roster().shards(), edge, new TurnClock(node.loop()), new ApiMetrics(node.metrics()));
+        Api api = new Api(
+                settings.tokenKeys(),
+                node.roster().shards(),
+                edge,
+                new TurnClock(node.loop()),
+                new ApiMetrics(node.metrics()));
         this.server = new HttpServer(node.loop(), settings.limits(), settings.tls(), api, node.metrics());
         edge.whenReady(() -> listen(node, settings.address()));
     }

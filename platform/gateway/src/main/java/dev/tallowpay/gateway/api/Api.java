@@ -13,7 +13,6 @@ import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.store.api.Placement;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

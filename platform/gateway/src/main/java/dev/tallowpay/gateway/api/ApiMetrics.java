@@ -62,15 +62,16 @@ public final class ApiMetrics {
         var snapshot = CounterSnapshot.builder()
                 .name("tallowpay_http_responses")
                 .help("Answers to attempts, by operation and HTTP status.");
-        IntStream.rangeClosed(0, UNROUTED).forEach(route -> IntStream.range(0, STATUSES).forEach(status -> {
-            long count = sum(tally -> tally.responses[route][status]);
-            if (count > 0) {
-                snapshot.dataPoint(CounterDataPointSnapshot.builder()
-                        .labels(labelsOf(route).add("code", Integer.toString(status)))
-                        .value((double) count)
-                        .build());
-            }
-        }));
+        IntStream.rangeClosed(0, UNROUTED)
+                .forEach(route -> IntStream.range(0, STATUSES).forEach(status -> {
+                    long count = sum(tally -> tally.responses[route][status]);
+                    if (count > 0) {
+                        snapshot.dataPoint(CounterDataPointSnapshot.builder()
+                                .labels(labelsOf(route).add("code", Integer.toString(status)))
+                                .value((double) count)
+                                .build());
+                    }
+                }));
         return snapshot.build();
     }
 

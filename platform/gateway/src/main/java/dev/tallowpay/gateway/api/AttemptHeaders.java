@@ -4,8 +4,8 @@ import dev.tallowpay.domain.Limits;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.rpc.Trace;
+import io.netty.util.AsciiString;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,6 @@ final class AttemptHeaders {
     private static final long DEFAULT_BUDGET_MILLIS = 2_000;
     private static final long MAX_PATIENCE_MILLIS = TimeUnit.DAYS.toMillis(1);
     private static final int MAX_TICKET_CHARS = 256;
-    private static final int TRACEPARENT_CHARS = 55;
 
     /** A result keeps its request id for good, on three disks, so ours are short. */
     private static final int GENERATED_ID_BYTES = 12;
@@ -34,11 +33,11 @@ final class AttemptHeaders {
     }
 
     static String key(Inbound request) throws BadRequest {
-        CharSequence header = request.header(Header.IDEMPOTENCY_KEY);
+        AsciiString header = request.header(Header.IDEMPOTENCY_KEY);
         if (header == null) {
             throw Problem.MISSING_KEY.because("send an Idempotency-Key header, and the same one if you try again");
         }
-        String key = Keys.parse(header.toString());
+        String key = Keys.parse(header);
         if (key == null) {
             throw invalid(Header.IDEMPOTENCY_KEY, Keys.RULE);
         }
@@ -47,8 +46,8 @@ final class AttemptHeaders {
 
     /** The key with the spaces that came around it, if that spelling is itself a bare key. */
     static @Nullable String paddedKey(Inbound request) {
-        CharSequence padded = request.paddedKey();
-        return padded == null ? null : Keys.parse(padded.toString());
+        AsciiString padded = request.paddedKey();
+        return padded == null ? null : Keys.parse(padded);
     }
 
     static long budgetNanos(Inbound request) throws BadRequest {
@@ -70,32 +69,9 @@ final class AttemptHeaders {
 
     /** W3C trace context says to start a new trace, not to fail, when the header is malformed. */
     static Trace trace(Inbound request, RandomGenerator random) {
-        CharSequence parent = request.header(Header.TRACEPARENT);
-        if (parent != null && wellFormed(parent)) {
-            Trace trace = new Trace(
-                    HexFormat.fromHexDigitsToLong(parent, 3, 19), HexFormat.fromHexDigitsToLong(parent, 19, 35));
-            if (!trace.equals(Trace.NONE)) {
-                return trace;
-            }
-        }
-        return new Trace(random.nextLong(), random.nextLong());
-    }
-
-    private static boolean wellFormed(CharSequence parent) {
-        if (parent.length() < TRACEPARENT_CHARS) {
-            return false;
-        }
-        for (int i = 0; i < TRACEPARENT_CHARS; i++) {
-            char c = parent.charAt(i);
-            boolean separator = i == 2 || i == 35 || i == 52;
-            if (separator ? c != '-' : !HexFormat.isHexDigit(c)) {
-                return false;
-            }
-        }
-        // Later versions may add fields; version ff is reserved.
-        int version = HexFormat.fromHexDigits(parent, 0, 2);
-        return version != 0xff
-                && (parent.length() == TRACEPARENT_CHARS || (version > 0 && parent.charAt(TRACEPARENT_CHARS) == '-'));
+        AsciiString parent = request.header(Header.TRACEPARENT);
+        Trace given = parent == null ? Trace.NONE : TraceParent.read(parent);
+        return given.high() != 0 || given.low() != 0 ? given : new Trace(random.nextLong(), random.nextLong());
     }
 
     private static long number(Inbound request, Header header, long ifAbsent) throws BadRequest {
@@ -108,15 +84,14 @@ final class AttemptHeaders {
     }
 
     private static @Nullable String printable(Inbound request, Header header, int maxLength) throws BadRequest {
-        CharSequence value = request.header(header);
+        AsciiString value = request.header(header);
         if (value == null || value.isEmpty()) {
             return null;
         }
-        String text = value.toString();
-        if (!Texts.printable(text, maxLength)) {
+        if (!Texts.printable(value, maxLength)) {
             throw invalid(header, Texts.printableRule(maxLength));
         }
-        return text;
+        return value.toString();
     }
 
     private static BadRequest invalid(Header header, String rule) {

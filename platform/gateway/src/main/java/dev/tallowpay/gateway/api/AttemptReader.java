@@ -1,7 +1,5 @@
 package dev.tallowpay.gateway.api;
 
-import dev.tallowpay.overload.Clock;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
@@ -13,6 +11,7 @@ import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.store.api.Placement;
 import io.netty.util.AsciiString;
@@ -96,15 +95,17 @@ final class AttemptReader {
     }
 
     private String authenticate(Inbound inbound) throws BadRequest {
-        CharSequence header = inbound.header(Header.AUTHORIZATION);
-        if (header == null || !AsciiString.regionMatches(header, true, 0, BEARER, 0, BEARER.length())) {
+        AsciiString header = inbound.header(Header.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw Problem.MISSING_TOKEN.because("send the header Authorization: Bearer TOKEN");
         }
-        AsciiString token = AsciiString.of(header)
-                .subSequence(BEARER.length(), header.length(), false)
-                .trim();
-        int start = token.arrayOffset();
-        return switch (tokens.check(token.array(), start, start + token.length(), epochMillis())) {
+        byte[] text = header.array();
+        int start = header.arrayOffset() + BEARER.length();
+        int end = header.arrayOffset() + header.length();
+        while (start < end && (text[start] == ' ' || text[start] == '\t')) {
+            start++;
+        }
+        return switch (tokens.check(text, start, end, epochMillis())) {
             case TokenVerifier.Valid valid -> valid.subject();
             case TokenVerifier.Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
             case TokenVerifier.Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());

@@ -1,6 +1,9 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.domain.Digests;
+import dev.tallowpay.gateway.bytes.Words;
 import java.nio.ByteBuffer;
 
 /** Quick 64-bit hashes for admission. They agree across a cluster's gateways, and start from its secret. */
@@ -17,24 +20,27 @@ final class Hashes {
         return extend(seed, text);
     }
 
-    static long extend(long start, CharSequence text) {
-        long hash = start;
-        for (int i = 0; i < text.length(); i++) {
-            hash = step(hash, text.charAt(i));
-        }
-        return finish(hash, text.length());
+    static long extend(long start, String text) {
+        return extend(start, text.getBytes(UTF_8));
     }
 
     static long extend(long start, byte[] bytes) {
         long hash = start;
-        for (byte b : bytes) {
-            hash = step(hash, b);
+        int at = 0;
+        for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+            hash = step(hash, Words.at(bytes, at));
         }
-        return finish(hash, bytes.length);
+        long rest = 0;
+        for (; at < bytes.length; at++) {
+            rest = (rest << Byte.SIZE) | (bytes[at] & 0xff);
+        }
+        return finish(step(hash, rest), bytes.length);
     }
 
-    private static long step(long hash, int value) {
-        return Long.rotateLeft((hash ^ value) * ODD, 29);
+    /** Folding in the product's upper half lets every bit of a word change every bit of the hash, in ways that depend on the seed. */
+    private static long step(long hash, long word) {
+        long mixed = hash ^ word;
+        return (mixed * ODD) ^ Math.unsignedMultiplyHigh(mixed, ODD);
     }
 
     /** Mixes until every bit is fit to index a table. */

@@ -1,6 +1,8 @@
 package dev.tallowpay.gateway.api;
 
 import dev.tallowpay.domain.Limits;
+import dev.tallowpay.gateway.http.Syntax;
+import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +15,21 @@ final class Keys {
     private Keys() {}
 
     /** The key, without the quotes and escapes of a structured field (RFC 9651); null if it breaks the rule. */
-    static @Nullable String parse(String text) {
-        String key = text.startsWith("\"") ? unquote(text) : text;
-        return key != null && Texts.printable(key, Limits.MAX_KEY_BYTES) ? key : null;
+    static @Nullable String parse(AsciiString text) {
+        if (!Syntax.isPrintable(text)) {
+            return null;
+        }
+        String spelled = text.toString();
+        String key = spelled.startsWith("\"") ? unquote(spelled) : spelled;
+        return key != null && !key.isEmpty() && key.length() <= Limits.MAX_KEY_BYTES ? key : null;
     }
 
     private static @Nullable String unquote(String quoted) {
-        StringBuilder key = new StringBuilder();
         int last = quoted.length() - 1;
+        if (quoted.indexOf('"', 1) == last && quoted.indexOf('\\') < 0) {
+            return quoted.substring(1, last);
+        }
+        StringBuilder key = new StringBuilder();
         int at = 1;
         while (at < last && quoted.charAt(at) != '"') {
             if (quoted.charAt(at) == '\\' && "\\\"".indexOf(quoted.charAt(++at)) < 0) {

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.domain.Basket;
 import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Checkout;
@@ -14,6 +16,7 @@ import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.TopUp;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
+import io.netty.util.AsciiString;
 import java.util.List;
 
 /** Reads what a request asks for from its path, query and body. */
@@ -148,7 +151,7 @@ final class Operations {
             throw Problem.INVALID_FIELD.because("a key has spaces around it: leave them out if it was sent bare, or put"
                     + " it in double quotes if they are part of it");
         }
-        String key = Keys.parse(text);
+        String key = Keys.parse(new AsciiString(text.getBytes(UTF_8), false));
         if (key == null) {
             throw Problem.INVALID_FIELD.because("a key is " + Keys.RULE);
         }

@@ -7,6 +7,9 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param segments what stood in place of the template's braces, not yet decoded
  */
 record Target(Route route, List<String> segments, String query) {
+    /** The targets that are no more than their route, as most are. */
+    private static final Map<String, Target> PLAIN = Stream.of(Route.ALL)
+            .filter(route -> !route.template.contains("{"))
+            .collect(Collectors.toMap(route -> route.template, route -> new Target(route, List.of(), "")));
+
     /** Null if no route has this path. */
     static @Nullable Target match(String target) {
+        Target plain = PLAIN.get(target);
+        return plain != null ? plain : search(target);
+    }
+
+    private static @Nullable Target search(String target) {
         int mark = target.indexOf('?');
         String path = withoutOrigin(mark < 0 ? target : target.substring(0, mark));
         for (Route route : Route.ALL) {

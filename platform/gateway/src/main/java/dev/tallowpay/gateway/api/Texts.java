@@ -1,16 +1,14 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.gateway.http.Syntax;
+import io.netty.util.AsciiString;
+
 /** The plain kinds of text that headers and paths hold. */
 final class Texts {
     private Texts() {}
 
-    static boolean printable(String text, int maxLength) {
-        for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
-                return false;
-            }
-        }
-        return !text.isEmpty() && text.length() <= maxLength;
+    static boolean printable(AsciiString text, int maxLength) {
+        return !text.isEmpty() && text.length() <= maxLength && Syntax.isPrintable(text);
     }
 
     static String printableRule(int maxLength) {

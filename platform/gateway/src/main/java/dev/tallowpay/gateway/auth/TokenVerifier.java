@@ -3,11 +3,11 @@ package dev.tallowpay.gateway.auth;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.tallowpay.domain.Requests;
+import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.gateway.json.JsonCursor;
 import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -53,7 +53,11 @@ public final class TokenVerifier {
 
     /** Checks the token that fills {@code text} from {@code start} up to {@code end}. */
     public Check check(byte[] text, int start, int end, long nowEpochMillis) {
-        int headerEnd = start;
+        int guess = start + goodHeader.length;
+        boolean usual = guess < end
+                && text[guess] == '.'
+                && Arrays.equals(text, start, guess, goodHeader, 0, goodHeader.length);
+        int headerEnd = usual ? guess : start;
         while (headerEnd < end && text[headerEnd] != '.') {
             headerEnd++;
         }
@@ -61,11 +65,11 @@ public final class TokenVerifier {
         if (claimsEnd <= headerEnd || text[claimsEnd] != '.') {
             return new Invalid("the token is not a JWT signed with HS256");
         }
-        if (!signedByUs(text, start, claimsEnd, end)) {
+        if (!signedByUs(text, start, claimsEnd)) {
             return new Invalid("the token was not signed with this cluster's key");
         }
         try {
-            if (!Arrays.equals(text, start, headerEnd, goodHeader, 0, goodHeader.length)) {
+            if (!usual) {
                 if (!declaresPlainHs256(text, start, headerEnd)) {
                     return new Invalid("the token's header must have alg HS256 and no crit");
                 }
@@ -77,16 +81,26 @@ public final class TokenVerifier {
         }
     }
 
-    private boolean signedByUs(byte[] text, int start, int claimsEnd, int end) {
+    private boolean signedByUs(byte[] text, int start, int claimsEnd) {
         followRotation();
         for (Mac mac : macs) {
             mac.update(text, start, claimsEnd - start);
             // Comparing the encoded form leaves a signature only one spelling.
-            if (MessageDigest.isEqual(ENCODER.encode(mac.doFinal()), Arrays.copyOfRange(text, claimsEnd + 1, end))) {
+            if (isSignature(ENCODER.encode(mac.doFinal()), text, claimsEnd + 1)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Takes as long wherever they differ. The last word overlaps the one before it. */
+    private static boolean isSignature(byte[] expected, byte[] text, int start) {
+        long difference = 0;
+        for (int word = 0; word < SIGNATURE_CHARS; word += Long.BYTES) {
+            int at = Math.min(word, SIGNATURE_CHARS - Long.BYTES);
+            difference |= Words.at(expected, at) ^ Words.at(text, start + at);
+        }
+        return difference == 0;
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.

@@ -63,30 +63,28 @@ public enum Header {
         return this == CONTENT_ENCODING || this == IF_MATCH || this == IF_NONE_MATCH;
     }
 
-    static @Nullable Header inRequests(CharSequence name) {
+    /** The header of requests that has this name, which is in lower case. */
+    static @Nullable Header inRequests(AsciiString name) {
         Header known = name.isEmpty() ? null : BY_SKETCH[sketch(name)];
-        return known != null && (isExactly(known.lowerCase, name) || known.lowerCase.contentEqualsIgnoreCase(name))
-                ? known
-                : null;
+        return known != null && isExactly(known.lowerCase, name) ? known : null;
     }
 
-    /** Differs between any two headers of requests, whatever their case. */
-    private static int sketch(CharSequence name) {
-        return (name.length() % SKETCHED) * SKETCHED + name.charAt(0) % SKETCHED;
+    /** Differs between any two headers of requests. */
+    private static int sketch(AsciiString name) {
+        return (name.length() & (SKETCHED - 1)) * SKETCHED + (name.array()[name.arrayOffset()] & (SKETCHED - 1));
     }
 
-    /** Much quicker than ignoring case, or than {@code equals}, which hashes first. HTTP/2 has only lower case. */
-    static boolean isExactly(AsciiString known, CharSequence name) {
+    /** Much quicker than {@code equals}, which hashes first. */
+    static boolean isExactly(AsciiString known, AsciiString name) {
         int start = known.arrayOffset();
-        return name instanceof AsciiString ascii
-                && ascii.length() == known.length()
+        return name.length() == known.length()
                 && Arrays.equals(
                         known.array(),
                         start,
                         start + known.length(),
-                        ascii.array(),
-                        ascii.arrayOffset(),
-                        ascii.arrayOffset() + ascii.length());
+                        name.array(),
+                        name.arrayOffset(),
+                        name.arrayOffset() + name.length());
     }
 
     @Override

@@ -39,12 +39,12 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
 
     @Override
     public void accept(AsciiString name, AsciiString value) {
-        if (!name.isEmpty() && name.byteAt(0) == ':') {
+        if (!name.isEmpty() && name.array()[name.arrayOffset()] == ':') {
             acceptPseudoHeader(name, value);
             return;
         }
-        malformed |= !Syntax.isLowerCaseToken(name);
-        if (!request().addHeader(name, value)) {
+        if (!request().addLowerCase(name, value)) {
+            malformed |= !Syntax.isLowerCaseToken(name);
             acceptFraming(name, Syntax.withoutPadding(value));
         }
     }
@@ -91,7 +91,7 @@ final class Http2Head implements BiConsumer<AsciiString, AsciiString> {
             whole.spoil(Defect.MALFORMED);
         }
         if (authority != null && whole.header(Header.HOST) == null) {
-            whole.addHeader(Header.HOST.lowerCase, authority);
+            whole.addLowerCase(Header.HOST.lowerCase, authority);
         }
         whole.requireHost();
         if (declaredBodyBytes > HttpLimits.BODY_BYTES) {

@@ -24,7 +24,7 @@ public final class Inbound {
     /** Roughly what a request and its stream take on the heap, apart from their text. */
     private static final int OVERHEAD_BYTES = 640;
 
-    private final AsciiString method;
+    private final String method;
     private final String target;
     private final long arrivedAt;
     private final @Nullable AsciiString[] headers = new AsciiString[Header.IN_REQUESTS];
@@ -39,20 +39,23 @@ public final class Inbound {
     private int bodyLength;
 
     public Inbound(CharSequence method, CharSequence target, long arrivedAt) {
-        this.method = AsciiString.of(method);
+        this.method = method.toString();
         this.target = target.toString();
         this.arrivedAt = arrivedAt;
         this.readyAt = arrivedAt;
-        if (!Syntax.isToken(this.method) || !Syntax.isTarget(AsciiString.of(target))) {
+        if (!Syntax.isToken(AsciiString.of(method)) || !Syntax.isTarget(AsciiString.of(target))) {
             spoil(Defect.MALFORMED);
         } else if (target.length() > HttpLimits.HEADER_BYTES) {
             spoil(Defect.TARGET_TOO_LONG);
         }
     }
 
+    public void addHeader(CharSequence name, CharSequence value) {
+        addLowerCase(AsciiString.of(name).toLowerCase(), AsciiString.of(value));
+    }
+
     /** Returns whether it is a header that the API reads. */
-    public boolean addHeader(CharSequence name, CharSequence text) {
-        AsciiString asSent = AsciiString.of(text);
+    boolean addLowerCase(AsciiString name, AsciiString asSent) {
         AsciiString value = Syntax.withoutPadding(asSent);
         headerBytes += name.length() + value.length();
         if (headerBytes > HttpLimits.HEADER_BYTES) {
@@ -123,7 +126,7 @@ public final class Inbound {
     }
 
     public boolean methodIs(String name) {
-        return method.contentEquals(name);
+        return method.equals(name);
     }
 
     public String target() {

@@ -1,14 +1,16 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.bytes.Words;
 import io.netty.util.AsciiString;
 
 /** The grammar of RFC 9110 that both protocols share. One copy of it is what makes a request mean the same over either. */
-final class Syntax {
+public final class Syntax {
     private static final String ALPHANUMERIC = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
     private static final boolean[] TOKEN = setOf(ALPHANUMERIC + "!#$%&'*+-.^_`|~");
     private static final boolean[] LOWER_CASE_TOKEN = setOf("abcdefghijklmnopqrstuvwxyz0123456789!#$%&'*+-.^_`|~");
     private static final boolean[] HOST = setOf(ALPHANUMERIC + "-._~%!$&'()*+,;=:[]");
     private static final int DELETE = 0x7f;
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private Syntax() {}
 
@@ -22,24 +24,54 @@ final class Syntax {
 
     /** A host with or without a port. It may be empty (RFC 9112, 3.2). */
     static boolean isHost(AsciiString text) {
-        int colon = text.indexOf(':', text.indexOf(']', 0) + 1);
-        for (int i = colon < 0 ? text.length() : colon + 1; i < text.length(); i++) {
-            if (text.byteAt(i) < '0' || text.byteAt(i) > '9') {
+        byte[] bytes = text.array();
+        boolean inBrackets = false;
+        boolean inPort = false;
+        for (int i = text.arrayOffset(), end = i + text.length(); i < end; i++) {
+            byte next = bytes[i];
+            if (inPort ? next < '0' || next > '9' : !HOST[next & 0xff]) {
                 return false;
             }
+            inBrackets = next == '[' || (inBrackets && next != ']');
+            inPort |= next == ':' && !inBrackets;
         }
-        return allIn(HOST, text);
+        return !inBrackets;
     }
 
     /** No control character but the tab. */
     static boolean isFieldValue(AsciiString text) {
         byte[] bytes = text.array();
-        for (int i = text.arrayOffset(), end = i + text.length(); i < end; i++) {
+        int end = text.arrayOffset() + text.length();
+        for (int i = endOfPlainWords(bytes, text.arrayOffset(), end); i < end; i++) {
             if (isControl(bytes[i]) && bytes[i] != '\t') {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Whether all of it is ASCII that prints. */
+    public static boolean isPrintable(AsciiString text) {
+        byte[] bytes = text.array();
+        int end = text.arrayOffset() + text.length();
+        for (int i = endOfPlainWords(bytes, text.arrayOffset(), end); i < end; i++) {
+            if (bytes[i] < ' ' || bytes[i] == DELETE) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Passes over printable ASCII eight bytes at a time. Any other byte sets a top bit when 32 is taken from it or 1 added. */
+    private static int endOfPlainWords(byte[] bytes, int start, int end) {
+        int at = start;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            long word = Words.at(bytes, at);
+            if (((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & (0x80 * EACH_BYTE)) != 0) {
+                break;
+            }
+        }
+        return at;
     }
 
     /** No control character or space. Bytes beyond ASCII pass, since that is how people type paths for curl. */
@@ -55,15 +87,16 @@ final class Syntax {
 
     /** A field's value, which the spaces and tabs around it are no part of (RFC 9110, 5.5). */
     static AsciiString withoutPadding(AsciiString text) {
-        int start = 0;
-        int end = text.length();
-        while (start < end && isBlank(text.byteAt(start))) {
+        byte[] bytes = text.array();
+        int start = text.arrayOffset();
+        int end = start + text.length();
+        while (start < end && isBlank(bytes[start])) {
             start++;
         }
-        while (start < end && isBlank(text.byteAt(end - 1))) {
+        while (start < end && isBlank(bytes[end - 1])) {
             end--;
         }
-        return text.subSequence(start, end, false);
+        return end - start == text.length() ? text : new AsciiString(bytes, start, end - start, false);
     }
 
     private static boolean isBlank(byte b) {

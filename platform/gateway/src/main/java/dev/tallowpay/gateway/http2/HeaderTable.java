@@ -6,8 +6,7 @@ import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.AsciiString;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.stream.Stream;
 
 /** The fields that a peer may name by number: HPACK's static table, and then those that it has added. */
@@ -19,6 +18,7 @@ final class HeaderTable {
     }
 
     private static final int ENTRY_OVERHEAD_BYTES = 32;
+    private static final Field[] NONE = {};
 
     /** RFC 7541, appendix A. */
     private static final Field[] STATIC = Stream.of("""
@@ -35,8 +35,11 @@ final class HeaderTable {
             .map(parts -> new Field(AsciiString.cached(parts[0]), AsciiString.cached(parts.length > 1 ? parts[1] : "")))
             .toArray(Field[]::new);
 
-    /** The oldest first. The size limit keeps it to 128 entries. */
-    private final List<Field> added = new ArrayList<>();
+    /** A ring, whose length is a power of two. The size limit keeps it to 128 entries. */
+    private Field[] added = NONE;
+
+    private int newest;
+    private int count;
 
     private int bytes;
     private int limitBytes = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
@@ -52,17 +55,24 @@ final class HeaderTable {
     }
 
     Field get(int index) throws Http2Exception {
-        if (index < 1 || index > STATIC.length + added.size()) {
+        if (index < 1 || index > STATIC.length + count) {
             throw connectionError(COMPRESSION_ERROR, "no header field has the index %d", index);
         }
-        return index <= STATIC.length ? STATIC[index - 1] : added.get(STATIC.length + added.size() - index);
+        return index <= STATIC.length ? STATIC[index - 1] : added[slot(index - STATIC.length - 1)];
     }
 
     /** Copies the text, so that an entry does not keep a whole header block alive. */
     void add(AsciiString name, AsciiString value) {
-        Field field =
-                new Field(new AsciiString(name.toByteArray(), false), new AsciiString(value.toByteArray(), false));
-        added.add(field);
+        if (count == added.length) {
+            Field[] larger = new Field[Math.max(4, 2 * count)];
+            Arrays.setAll(larger, age -> age < count ? added[slot(age)] : STATIC[0]);
+            added = larger;
+            newest = 0;
+        }
+        Field field = new Field(alone(name), alone(value));
+        newest = slot(-1);
+        added[newest] = field;
+        count++;
         bytes += field.bytes();
         evict();
     }
@@ -77,7 +87,17 @@ final class HeaderTable {
 
     private void evict() {
         while (bytes > limitBytes) {
-            bytes -= added.removeFirst().bytes();
+            int oldest = slot(--count);
+            bytes -= added[oldest].bytes();
+            added[oldest] = STATIC[0];
         }
+    }
+
+    private int slot(int age) {
+        return (newest + age) & (added.length - 1);
+    }
+
+    private static AsciiString alone(AsciiString text) {
+        return text.isEntireArrayUsed() ? text : new AsciiString(text.toByteArray(), false);
     }
 }

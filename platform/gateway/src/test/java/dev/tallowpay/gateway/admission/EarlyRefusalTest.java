@@ -1,12 +1,11 @@
 package dev.tallowpay.gateway.admission;
 
-import dev.tallowpay.gateway.api.ApiMetrics;
-
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.api.Api;
+import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
@@ -35,8 +34,8 @@ class EarlyRefusalTest {
     private static final Call FORGED = Call.checkout("forged").set("authorization", "Bearer a.b." + "c".repeat(43));
 
     private final EdgeBench bench = new EdgeBench(1);
-    private final Api api =
-            new Api(TokenKeys.of(Call.TOKEN_KEY), 1, bench.edge(0), bench::nanos, new ApiMetrics(new PrometheusRegistry()));
+    private final Api api = new Api(
+            TokenKeys.of(Call.TOKEN_KEY), 1, bench.edge(0), bench::nanos, new ApiMetrics(new PrometheusRegistry()));
     private final List<Consumer<Reply>> inFlight = new ArrayList<>();
     private final List<Boolean> retries = new ArrayList<>();
     private int room;

@@ -3,8 +3,11 @@ package dev.tallowpay.gateway;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
+import dev.tallowpay.gateway.api.EdgeLink;
 import dev.tallowpay.gateway.api.TurnClock;
 import dev.tallowpay.gateway.http.HttpServer;
+import dev.tallowpay.gateway.http.RequestHandler;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
 public final class GatewayRole implements Role {
@@ -20,13 +24,14 @@ public final class GatewayRole implements Role {
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
-        Api api = new Api(
-                settings.tokenKeys(),
-                node.roster().shards(),
-                edge,
-                new TurnClock(node.loop()),
-                new ApiMetrics(node.metrics()));
-        this.server = new HttpServer(node.loop(), settings.limits(), settings.tls(), api, node.metrics());
+        Loop home = node.loop();
+        ApiMetrics metrics = new ApiMetrics(node.metrics());
+        int shards = node.roster().shards();
+        Function<Loop, RequestHandler> apis = loop -> {
+            EdgeLink link = loop.equals(home) ? EdgeLink.direct(edge, home) : EdgeLink.across(edge, loop, home);
+            return new Api(settings.tokenKeys(), shards, link, new TurnClock(loop), metrics);
+        };
+        this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
         edge.whenReady(() -> listen(node, settings.address()));
     }
 
@@ -64,7 +69,7 @@ public final class GatewayRole implements Role {
 
     @Override
     public Map<String, Object> status() {
-        return Map.of("connections", server.connections(), "draining", draining);
+        return Map.of("connections", server.connections(), "io_threads", server.ioThreads(), "draining", draining);
     }
 
     @Override

@@ -1,8 +1,12 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.Trickle;
 import dev.tallowpay.rpc.Flow;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Decides how much a gateway that is behind does for its backlog. A refusal is promised within 100 ms of when the gateway
@@ -11,7 +15,12 @@ import java.time.Duration;
  *
  * <p>Load alone never leads to that: a busy loop asks at every read, so it is never silent for as long as a pause.
  */
-final class CatchUp {
+final class CatchUp implements Triage {
+    private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
+
+    /** A caller with this much of its deadline left can wait out a stall in the queue, and needs no quick refusal. */
+    private static final long PATIENT_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
     /** Leaves time for waking up, and for the last answers to get out. */
@@ -40,6 +49,8 @@ final class CatchUp {
     private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
     private static final long COLD_NANOS = Duration.ofSeconds(8).toNanos();
 
+    private final Clock clock;
+    private final LongSupplier previousPoll;
     private final Trickle late;
     private final Trickle lateWhileSlow;
     private final Trickle othersWhileSlow;
@@ -50,13 +61,34 @@ final class CatchUp {
     private long wokeAt;
     private int lateAsks;
 
-    CatchUp(long now) {
+    /** See {@link dev.tallowpay.rpc.Loop#previousPoll}. */
+    CatchUp(Clock clock, LongSupplier previousPoll) {
+        long now = clock.nanos();
+        this.clock = clock;
+        this.previousPoll = previousPoll;
         this.late = new Trickle(LATE_PER_S, LATE_AT_ONCE, now);
         this.lateWhileSlow = new Trickle(LATE_PER_S_WHILE_SLOW, LATE_AT_ONCE_WHILE_SLOW, now);
         this.othersWhileSlow = new Trickle(OTHERS_WHILE_SLOW, OTHERS_WHILE_SLOW, now);
         this.slowUntil = now + COLD_NANOS;
         this.askedAt = now;
         this.wokeAt = now - PAUSE_NANOS;
+    }
+
+    @Override
+    public boolean spares(Deadline deadline) {
+        return deadline.remainingNanos(clock.nanos()) > PATIENT_NANOS;
+    }
+
+    /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
+    @Override
+    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+        long now = clock.nanos();
+        return deadline.expiredAt(now - GRACE_NANOS) || !hasTimeFor(flow, arrivedAt, previousPoll.getAsLong(), now);
+    }
+
+    @Override
+    public boolean abandons(long waitingSince, boolean wasCutOff) {
+        return abandons(waitingSince, wasCutOff, previousPoll.getAsLong(), clock.nanos());
     }
 
     /** Whether a request may be authenticated, and served or booked. That costs many times what dismissing it does. */
@@ -89,7 +121,6 @@ final class CatchUp {
         }
     }
 
-    /** See {@link Edge#abandons} and {@link dev.tallowpay.rpc.Loop#previousPoll}. */
     boolean abandons(long waitingSince, boolean wasCutOff, long previousPoll, long now) {
         if (Math.min(now - askedAt, now - previousPoll) > PAUSE_NANOS) {
             wokeAt = now;

@@ -2,10 +2,8 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Arrival;
 import dev.tallowpay.overload.Claim;
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RetryPath;
-import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Call;
@@ -32,8 +30,6 @@ public final class CoordinatedEdge implements Edge {
         void go(Visit visit, boolean probe, RetryPath path, Consumer<Reply> end);
     }
 
-    private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
-
     /** Older requests are left from a pause or a cut, and say nothing of the demand now. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -48,9 +44,6 @@ public final class CoordinatedEdge implements Edge {
     private final Paths paths;
     private final Reception reception;
     private final StaleWorkFilter staleWork;
-    private final CatchUp catchUp;
-    private boolean dismissingBacklog;
-    private long dismissedArrivedAt;
 
     /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
     public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
@@ -68,33 +61,18 @@ public final class CoordinatedEdge implements Edge {
                 RowHold.start(loop, clock, neighbours, memory),
                 gateways);
         staleWork = new StaleWorkFilter(loop);
-        catchUp = new CatchUp(loop.nanos());
     }
 
     @Override
-    public boolean abandons(long waitingSince, boolean wasCutOff) {
-        return catchUp.abandons(waitingSince, wasCutOff, loop.previousPoll(), loop.nanos());
-    }
-
-    /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
-    @Override
-    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-        long now = loop.nanos();
-        boolean dismissed =
-                deadline.expiredAt(now - GRACE_NANOS) || !catchUp.hasTimeFor(flow, arrivedAt, loop.previousPoll(), now);
-        if (dismissed) {
-            dismissingBacklog = now - arrivedAt > BACKLOG_NANOS;
-            dismissedArrivedAt = arrivedAt;
-            alsoDismissed(flow);
-        }
-        return dismissed;
+    public Triage triage(Loop reader) {
+        return new CatchUp(reader, reader::previousPoll);
     }
 
     @Override
-    public void alsoDismissed(Flow flow) {
+    public void dismissed(Flow flow, long arrivedAt) {
         metrics.dismissed(flow);
-        reception.dismissed(dismissedArrivedAt);
-        if (!dismissingBacklog) {
+        reception.dismissed(arrivedAt);
+        if (loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
             pricing.dismissed(flow);
         }
     }

@@ -1,7 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import java.util.function.Consumer;
 
 /** Decides whether an attempt goes on to the pricing tier, and when a caller without an answer may return. */
@@ -23,31 +23,16 @@ public interface Edge {
         return true;
     }
 
-    /**
-     * Asked at every read and accept, and of old input again before each request is decoded.
-     *
-     * @param waitingSince the earliest moment from which the input could have waited for this process
-     * @param wasCutOff whether it piled up at the caller before that, while the link was cut
-     * @return whether its requests get no answer at all
-     */
-    default boolean abandons(long waitingSince, boolean wasCutOff) {
-        return false;
+    /** For one of the loops that serve sockets. This alone is called on that loop, and not on the node's. */
+    default Triage triage(Loop loop) {
+        return Triage.NONE;
     }
 
-    /**
-     * Asked first of an attempt whose caller marks its retries, and so need not be remembered.
-     *
-     * @return whether the attempt is refused unread: not authenticated, not booked, and not submitted
-     */
-    default boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-        return false;
-    }
-
-    /** Counts an attempt that was refused unread without asking, because it came with one that {@link #dismisses} did. */
-    default void alsoDismissed(Flow flow) {}
+    /** Counts an attempt that a {@link Triage} has refused unread. */
+    default void dismissed(Flow flow, long arrivedAt) {}
 
     /**
-     * Asked next, so that a refusal which no body could change does not cost the parsing of one.
+     * Asked before {@link #submit} where that is cheap, so that a refusal which no body could change does not cost the parsing of one.
      *
      * @return whether the attempt was refused; if so {@code done} has been called, and the attempt is not submitted
      */

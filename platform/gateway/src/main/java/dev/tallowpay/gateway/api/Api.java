@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
+import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
@@ -23,22 +24,23 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The path of every request: route it, read it as an attempt, submit that to the edge, and word the verdict. */
+/** The path of every request: route it, read it as an attempt, submit that to the edge, and word the verdict. Each loop that serves sockets has its own. */
 public final class Api implements RequestHandler {
     /** The longest that a caller can ask us to work on one attempt. */
     public static final Duration MAX_BUDGET = Duration.ofSeconds(30);
 
-    private final Edge edge;
+    private static final byte[] OPEN_API = readOpenApi();
+
+    private final EdgeLink edge;
     private final Clock clock;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
     private final ApiMetrics.Tally metrics;
-    private final byte[] openApi = readOpenApi();
 
     private boolean draining;
 
-    public Api(TokenKeys keys, int shards, Edge edge, Clock clock, ApiMetrics metrics) {
+    public Api(TokenKeys keys, int shards, EdgeLink edge, Clock clock, ApiMetrics metrics) {
         this.edge = edge;
         this.clock = clock;
         this.attempts = new AttemptReader(keys, new Placement(shards), clock, random);
@@ -52,17 +54,31 @@ public final class Api implements RequestHandler {
 
     @Override
     public void linkAlive() {
-        edge.linkAlive();
+        edge.tell(Edge::linkAlive);
     }
 
     @Override
-    public boolean promiseRoom(long source) {
-        return edge.promiseRoom(source);
+    public void promiseRoom(long source, Consumer<Boolean> answer) {
+        edge.promiseRoom(source, answer);
+    }
+
+    @Override
+    public void cancel(Cancellation cancellation) {
+        edge.tell(_ -> cancellation.cancel());
+    }
+
+    @Override
+    public boolean spares(Inbound request) {
+        try {
+            return edge.triage().spares(deadlineOf(request));
+        } catch (BadRequest _) {
+            return false;
+        }
     }
 
     @Override
     public boolean abandons(long waitingSince, boolean wasCutOff) {
-        return edge.abandons(waitingSince, wasCutOff);
+        return edge.triage().abandons(waitingSince, wasCutOff);
     }
 
     @Override
@@ -81,7 +97,7 @@ public final class Api implements RequestHandler {
                 BadRequest wrong = Problem.WRONG_METHOD.because(route.template + " takes " + route.method);
                 exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.allowed()));
             } else if (route == Route.OPENAPI) {
-                exchange.end(new Outbound(200, Answers.JSON, openApi));
+                exchange.end(new Outbound(200, Answers.JSON, OPEN_API));
             } else if (route == Route.READY) {
                 exchange.end(answers.readiness(!draining));
             } else {
@@ -96,9 +112,10 @@ public final class Api implements RequestHandler {
     /** Reads no more of the request than the edge needs to refuse it. */
     private void attempt(Inbound request, Target target, String requestId, Exchange exchange) throws BadRequest {
         Route route = target.route();
-        Deadline deadline = new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
+        Deadline deadline = deadlineOf(request);
         int number = AttemptHeaders.attemptNumber(request);
-        if (number > 0 && edge.dismisses(route.flow, request.readyAt(), deadline)) {
+        if (number > 0 && edge.triage().dismisses(route.flow, request.readyAt(), deadline) && !spares(request)) {
+            countDismissed(route, request.readyAt());
             exchange.end(answers.unread(route.write(), random).with(other -> dismissLike(request, route, other)));
             return;
         }
@@ -124,17 +141,26 @@ public final class Api implements RequestHandler {
             boolean alike = other.arrivedAt() == first.arrivedAt()
                     && other.methodIs(route.method)
                     && other.target().equals(first.target())
-                    && AttemptHeaders.attemptNumber(other) > 0;
+                    && AttemptHeaders.attemptNumber(other) > 0
+                    && !spares(other);
             if (!alike) {
                 return null;
             }
             String requestId = AttemptHeaders.requestId(other, random);
-            edge.alsoDismissed(route.flow);
+            countDismissed(route, other.readyAt());
             metrics.count(route, Problem.UNREAD.status);
             return requestId;
         } catch (BadRequest _) {
             return null;
         }
+    }
+
+    private void countDismissed(Route route, long readyAt) {
+        edge.tell(admission -> admission.dismissed(route.flow, readyAt));
+    }
+
+    private static Deadline deadlineOf(Inbound request) throws BadRequest {
+        return new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
     }
 
     private static byte[] readOpenApi() {

@@ -5,7 +5,6 @@ import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.admission.Attempt;
-import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.rpc.Reply;
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
 final class PaddedKey {
     private PaddedKey() {}
 
-    static void submit(Edge edge, Attempt write, String padded, Consumer<Verdict> done) {
+    static void submit(EdgeLink edge, Attempt write, String padded, Consumer<Verdict> done) {
         Request request = (Request) write.request();
         Request lookUp = Request.newBuilder()
                 .setLookUpKey(Nothing.getDefaultInstance())

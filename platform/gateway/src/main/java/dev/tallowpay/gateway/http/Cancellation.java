@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whoever holds a request that its caller has hung up: it reset the stream, or closed the connection. A caller who
- * has only finished sending looks the same, so the request must still be answered.
+ * has only finished sending looks the same, so the request must still be answered. Used only on the node's loop.
  */
 public final class Cancellation {
     private boolean cancelled;

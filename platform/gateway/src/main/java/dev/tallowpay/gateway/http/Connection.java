@@ -10,9 +10,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** After such a wait this turn may be a long one too, so answers do not wait for its end. */
     private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private final Connections all;
+    private volatile Connections all;
+
+    /** The thread of {@link #all}, which alone may use this connection; null while it moves to another. */
+    private volatile @Nullable Thread owner = Thread.currentThread();
+
     private final Channel channel;
     private final InputAge age;
     private @Nullable Session session;
@@ -35,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean lastBufferFull;
     private long readAt;
     private boolean abandoning;
+    private boolean leaving;
 
     private int inProgress;
     private long activeIn;
@@ -101,16 +108,84 @@ final class Connection extends ChannelInboundHandlerAdapter {
         context.fireChannelInactive();
     }
 
-    /** Whether a request that begins in this read is to be ended without an answer. If so, it is counted. */
+    /** Runs the task on the loop that has the connection by then. Any thread may call this. */
+    void execute(Runnable task) {
+        if (onOwnLoop()) {
+            task.run();
+        } else {
+            all.loop().execute(() -> execute(task));
+        }
+    }
+
+    void after(Duration delay, Runnable task) {
+        all.loop().after(delay, () -> execute(task));
+    }
+
+    /** Has a request handled. Its answer is worded on this loop, and follows the connection if that has moved. */
+    void handle(Inbound request, Consumer<Outbound> respond) {
+        all.handler().handle(request, answer -> {
+            if (onOwnLoop()) {
+                respond.accept(answer);
+            } else {
+                execute(() -> respond.accept(answer));
+            }
+        });
+    }
+
+    private boolean onOwnLoop() {
+        return Thread.currentThread().equals(owner);
+    }
+
+    /** Not in the middle of a handshake or a write, whose callbacks Netty would run on the old loop. */
+    boolean canMove() {
+        return session != null && unwritten == 0 && !leaving;
+    }
+
+    void moveTo(Connections wanted) {
+        leaving = true;
+        channel.deregister().addListener(_ -> {
+            leaving = false;
+            if (!channel.isOpen()) {
+                // Netty has yet to report that, and will do so on this loop.
+                return;
+            }
+            Connections target = canMove() ? wanted : all;
+            age.beginRead(all.horizon().nanos(), 0);
+            age.leaveUnread(now());
+            all.release(this);
+            owner = null;
+            all = target;
+            target.loop().execute(this::arrive);
+        });
+    }
+
+    private void arrive() {
+        owner = Thread.currentThread();
+        all.hold(heldBytes);
+        all.adopt(this);
+        all.loop().netty().register(channel);
+        flushSoon();
+        if (all.closing()) {
+            announceClose();
+        }
+    }
+
+    /** Whether a request that begins in this read is to be ended without an answer, unless it is {@link #spares spared}. */
     boolean abandonsRequest() {
         if (!abandoning && overdue()) {
             // One read may hold hundreds.
             abandoning = abandons();
         }
-        if (abandoning) {
+        return abandoning;
+    }
+
+    /** Of a request that is to be abandoned. If it is not spared, it is counted. */
+    boolean spares(Inbound request) {
+        boolean spared = all.handler().spares(request);
+        if (!spared) {
             all.countAbandoned();
         }
-        return abandoning;
+        return spared;
     }
 
     /** Whether more input may follow in this turn. */
@@ -164,7 +239,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void giveWay() {
         if (lastBufferFull && age.pinned() && channel.config().isAutoRead()) {
             setReading(false);
-            all.backlogs().add(() -> setReading(true));
+            all.backlogs().add(() -> execute(() -> setReading(true)));
         }
     }
 

@@ -5,10 +5,6 @@ import dev.tallowpay.rpc.Loop;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
-import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Gauge;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -16,10 +12,10 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Every open connection of one server, and the {@link HttpLimits} that they share. */
+/** Every open connection of one loop, and the {@link HttpLimits} that they share. Made and used on that loop. */
 final class Connections {
     /** Why the server hung up. */
     enum Drop {
@@ -33,7 +29,9 @@ final class Connections {
     /** A megabyte at most, which takes a few milliseconds to pass over. */
     static final int BACKLOGS_PER_TURN = 4;
 
-    private static final int SWEEPS_PER_SLOW_LIMIT = 10;
+    /** At once; it takes a few milliseconds. */
+    private static final int MAX_HANDED_OVER = 256;
+
     private static final int EVICTION_CANDIDATES = 64;
 
     private final Loop loop;
@@ -43,9 +41,8 @@ final class Connections {
     private final Rationed backlogs;
     private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
-    private final Gauge openGauge;
-    private final Counter dropped;
-    private final Counter abandoned;
+    private final HttpMetrics metrics;
+    private final Thread thread = Thread.currentThread();
 
     /** The least recently active first. */
     private final LinkedHashSet<Connection> open = new LinkedHashSet<>();
@@ -56,37 +53,23 @@ final class Connections {
     private long heldBytes;
     private AsciiString date = formatDate();
     private boolean closing;
-    private @Nullable Runnable whenEmpty;
 
-    Connections(Loop loop, HttpLimits limits, RequestHandler handler, PrometheusRegistry metrics) {
+    Connections(Loop loop, HttpLimits limits, RequestHandler handler, HttpMetrics metrics, long sweep) {
         this.loop = loop;
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
         this.backlogs = Rationed.inOrder(loop, BACKLOGS_PER_TURN);
-        this.openGauge = Gauge.builder()
-                .name("tallowpay_http_connections")
-                .help("Open connections from callers.")
-                .register(metrics);
-        this.dropped = Counter.builder()
-                .name("tallowpay_http_connections_dropped_total")
-                .help("Connections that the gateway closed to keep within a limit.")
-                .labelNames("cause")
-                .register(metrics);
-        this.abandoned = Counter.builder()
-                .name("tallowpay_http_requests_abandoned_total")
-                .help("Requests that waited through a pause of the gateway, and were too many to answer in time.")
-                .register(metrics);
-        Duration period = limits.slow().dividedBy(SWEEPS_PER_SLOW_LIMIT);
-        this.sweepsPerIdleLimit = limits.idle().dividedBy(period);
-        loop.every(period, this::sweepAll);
+        this.metrics = metrics;
+        this.sweep = sweep;
+        this.sweepsPerIdleLimit = limits.idle().dividedBy(limits.sweepPeriod());
     }
 
     /** Null if there is no room, or if all that the caller has sent would be abandoned. The channel is then closed. */
     @Nullable
     Connection add(Channel channel, long connectedAfter) {
         if (handler.abandons(connectedAfter, false)) {
-            count(Drop.BACKLOG);
+            metrics.dropped(Drop.BACKLOG);
             channel.close();
             return null;
         }
@@ -97,16 +80,29 @@ final class Connections {
                     .findFirst()
                     .orElse(null);
             if (idlest == null) {
-                count(Drop.TOO_MANY_CONNECTIONS);
+                metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
                 channel.close();
                 return null;
             }
             drop(idlest, Drop.TOO_MANY_CONNECTIONS);
         }
         Connection connection = new Connection(this, channel, connectedAfter);
-        open.add(connection);
-        openGauge.set(open.size());
+        adopt(connection);
         return connection;
+    }
+
+    void adopt(Connection connection) {
+        open.add(connection);
+        horizon.watch(true);
+    }
+
+    /** Sends some connections to other loops, the most recently active first. */
+    void handOver(Supplier<Connections> targets) {
+        open.reversed().stream()
+                .filter(Connection::canMove)
+                .limit(MAX_HANDED_OVER)
+                .toList()
+                .forEach(connection -> connection.moveTo(targets.get()));
     }
 
     void touch(Connection connection) {
@@ -117,18 +113,17 @@ final class Connections {
 
     void remove(Connection connection) {
         open.remove(connection);
-        openGauge.set(open.size());
-        reportIfEmpty();
+        horizon.watch(!open.isEmpty());
     }
 
     void drop(Connection connection, Drop cause) {
-        count(cause);
+        metrics.dropped(cause);
         connection.abort();
         remove(connection);
     }
 
     void countAbandoned() {
-        abandoned.inc();
+        metrics.abandoned();
     }
 
     void hold(long bytes) {
@@ -155,13 +150,20 @@ final class Connections {
         }
     }
 
-    /** Runs {@code done} once the callers, or the steps that the server takes next, have closed everything. */
-    void announceClose(Runnable done) {
+    void announceClose() {
         closing = true;
         handler.beginDraining();
-        whenEmpty = done;
         snapshot().forEach(Connection::announceClose);
-        reportIfEmpty();
+    }
+
+    /** After this, nothing here refers to the connection. */
+    void release(Connection connection) {
+        remove(connection);
+        if (connection.flushQueued) {
+            unflushed.remove(connection);
+            connection.flushQueued = false;
+        }
+        hold(-connection.heldBytes());
     }
 
     List<Connection> snapshot() {
@@ -176,32 +178,25 @@ final class Connections {
         enforceHeldLimit();
     }
 
-    private void sweepAll() {
-        sweep++;
+    /** All loops count the same sweeps, so that a connection's times stay true when it moves. */
+    void sweepAll(long number) {
+        sweep = number;
         date = formatDate();
         for (Connection connection : snapshot()) {
-            connection.sweep(sweep - SWEEPS_PER_SLOW_LIMIT - 1, sweep - sweepsPerIdleLimit - 1);
+            connection.sweep(sweep - HttpLimits.SWEEPS_PER_SLOW_LIMIT - 1, sweep - sweepsPerIdleLimit - 1);
         }
-    }
-
-    private void reportIfEmpty() {
-        Runnable done = whenEmpty;
-        if (done != null && open.isEmpty()) {
-            whenEmpty = null;
-            done.run();
-        }
-    }
-
-    private void count(Drop cause) {
-        dropped.labelValues(cause.name().toLowerCase(Locale.ROOT)).inc();
     }
 
     private static AsciiString formatDate() {
         return AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
     }
 
-    int size() {
-        return open.size();
+    Thread thread() {
+        return thread;
+    }
+
+    boolean onThread() {
+        return Thread.currentThread().equals(thread);
     }
 
     boolean closing() {

@@ -22,12 +22,23 @@ final class Horizon {
     private long horizon;
     private int socketsThisTurn;
     private int crowdedTurns;
+    private boolean alwaysAwake;
 
     Horizon(Loop loop) {
         this.loop = loop;
         this.poll = loop.previousPoll();
         this.horizon = poll;
-        loop.limitSleep(TICK);
+    }
+
+    /** For a loop that dates input even while it has no connection. */
+    void keepAwake() {
+        alwaysAwake = true;
+        watch(true);
+    }
+
+    /** With no sockets to watch the loop may sleep. The horizon is then old, which is never wrong. */
+    void watch(boolean sockets) {
+        loop.limitSleep(sockets || alwaysAwake ? TICK : Duration.ZERO);
     }
 
     long nanos() {

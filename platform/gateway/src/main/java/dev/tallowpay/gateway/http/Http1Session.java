@@ -103,13 +103,14 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             return;
         }
         if (part instanceof HttpRequest head) {
-            if (connection.idle() && connection.abandonsRequest()) {
+            Inbound request = Http1Head.read(head, connection.age().arrivedAt());
+            if (connection.idle() && connection.abandonsRequest() && !connection.spares(request)) {
                 // HTTP/1.1 has no other way to end a request, and no earlier one is in progress here.
                 sawLastRequest = true;
                 connection.abort();
                 return;
             }
-            begin(head);
+            begin(head, request);
         }
         Received current = receiving;
         if (current == null) {
@@ -132,8 +133,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         }
     }
 
-    private void begin(HttpRequest head) {
-        Inbound request = Http1Head.read(head, connection.age().arrivedAt());
+    private void begin(HttpRequest head, Inbound request) {
         receiving = new Received(head, request);
         receivingSince = Math.min(receivingSince, connection.all().sweep());
         owesContinue = HttpUtil.is100ContinueExpected(head);
@@ -171,7 +171,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             handling = next.request().cancellation();
             boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
             connection.hold(-next.request().heldBytes());
-            connection.all().handler().handle(next.request(), answer -> respond(answer, keptAliveByDefault));
+            connection.handle(next.request(), answer -> respond(answer, keptAliveByDefault));
         }
         advancing = false;
         if (owesContinue && handling == null && waiting.isEmpty()) {
@@ -218,7 +218,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             context().close();
         } else {
             ((DuplexChannel) context().channel()).shutdownOutput();
-            connection.all().loop().after(LINGER, connection::abort);
+            connection.after(LINGER, connection::abort);
         }
     }
 
@@ -245,9 +245,10 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
 
     @Override
     public void cancelRequests() {
-        waiting.forEach(next -> next.request().cancellation().cancel());
+        RequestHandler handler = connection.all().handler();
+        waiting.forEach(next -> handler.cancel(next.request().cancellation()));
         if (handling != null) {
-            handling.cancel();
+            handler.cancel(handling);
         }
     }
 

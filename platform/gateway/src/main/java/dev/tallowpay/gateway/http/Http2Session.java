@@ -54,6 +54,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private boolean closeAnnounced;
     private boolean closing;
     private boolean failed;
+    private boolean decoding;
     private long backlogPing;
     private long backlogPingAt;
 
@@ -61,7 +62,11 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         this.connection = connection;
         this.input = new Http2Input(connection);
         this.link = new LinkWatch(
-                connection.all().loop(), () -> ping(WATCH_PING), connection::delivery, connection::reportAlive);
+                connection::now,
+                connection::after,
+                () -> ping(WATCH_PING),
+                connection::delivery,
+                connection::reportAlive);
     }
 
     @Override
@@ -112,7 +117,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             input.discard();
         } else if (!connection.reading()) {
             try {
+                decoding = true;
                 input.decode(this);
+                decoding = false;
                 dismissed = null;
                 output().sendWhatNowFits();
                 connection.giveWay();
@@ -150,18 +157,17 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         } else if (closing) {
             headers.skip(block);
             lastCutShort = id;
-        } else if (connection.abandonsRequest()) {
-            headers.skip(block);
-            // Not REFUSED_STREAM, which would invite every client library to send it again at once.
-            reset(id, Http2Error.CANCEL);
-        } else if (busy >= connection.all().limits().streams()) {
-            headers.skip(block);
-            reset(id, Http2Error.REFUSED_STREAM);
         } else {
             Http2Head head = new Http2Head(connection.age().arrivedAt());
             headers.decode(block, head);
-            if (dismissed == null || !output().repeat(dismissed, id, head.finish())) {
-                begin(open(id), head, block.length, last);
+            Inbound request = head.finish();
+            if (connection.abandonsRequest() && !connection.spares(request)) {
+                // Not REFUSED_STREAM, which would invite every client library to send it again at once.
+                reset(id, Http2Error.CANCEL);
+            } else if (busy >= connection.all().limits().streams()) {
+                reset(id, Http2Error.REFUSED_STREAM);
+            } else if (dismissed == null || !output().repeat(dismissed, id, request)) {
+                begin(open(id), head, request, block.length, last);
             } else {
                 lastCutShort = id;
             }
@@ -175,8 +181,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         return stream;
     }
 
-    private void begin(Http2Stream stream, Http2Head head, int blockBytes, boolean last) {
-        Inbound request = head.finish();
+    private void begin(Http2Stream stream, Http2Head head, Inbound request, int blockBytes, boolean last) {
         request.keepsAlive(KEPT_PER_BLOCK_BYTE * blockBytes);
         stream.receiving = request;
         stream.receivingSinceSweep = connection.all().sweep();
@@ -258,13 +263,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
-        connection.all().handler().handle(request, answer -> {
+        connection.handle(request, answer -> {
             stream.serving = null;
             connection.requestEnded();
             if (!stream.closed) {
                 output().answer(stream, answer, headOnly);
                 Dismissal dismissal = answer.dismissal();
-                if (dismissal != null) {
+                if (dismissal != null && decoding) {
                     dismissed = output().stock(answer, dismissal);
                 }
             }
@@ -309,12 +314,12 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void cancelRequests() {
-        List.copyOf(streams.values()).forEach(Http2Session::cancel);
+        List.copyOf(streams.values()).forEach(this::cancel);
     }
 
-    private static void cancel(Http2Stream stream) {
+    private void cancel(Http2Stream stream) {
         if (stream.serving != null) {
-            stream.serving.cancel();
+            connection.all().handler().cancel(stream.serving);
         }
     }
 
@@ -349,11 +354,19 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     public void onSettings(Http2Settings settings) {
         apply(settings);
         if (settings.containsKey(RetryPlan.ROOM_SETTING)) {
-            boolean room = connection.all().handler().promiseRoom(connection.source());
-            Http2Settings answer = new Http2Settings();
-            answer.put(RetryPlan.ROOM_SETTING, Long.valueOf(room ? 1 : 0));
-            Frames.settings(output().frames(), answer);
+            connection
+                    .all()
+                    .handler()
+                    .promiseRoom(connection.source(), room -> connection.execute(() -> welcome(room)));
+        } else {
+            Frames.settingsAck(output().frames());
         }
+    }
+
+    private void welcome(boolean room) {
+        Http2Settings answer = new Http2Settings();
+        answer.put(RetryPlan.ROOM_SETTING, Long.valueOf(room ? 1 : 0));
+        Frames.settings(output().frames(), answer);
         Frames.settingsAck(output().frames());
     }
 

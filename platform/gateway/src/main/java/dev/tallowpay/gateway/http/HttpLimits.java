@@ -22,6 +22,7 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
     static final int PIPELINE = 64;
 
     static final int MAX_CONNECTIONS = 65_536;
+    static final int SWEEPS_PER_SLOW_LIMIT = 10;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -32,6 +33,15 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
             Math.min(64 << 20, HEAP_BYTES / 6),
             Duration.ofSeconds(120),
             Duration.ofSeconds(10));
+
+    /** One loop's part. */
+    HttpLimits sharedBy(int loops) {
+        return new HttpLimits(Math.ceilDiv(connections, loops), streams, heldBytes / loops, idle, slow);
+    }
+
+    Duration sweepPeriod() {
+        return slow.dividedBy(SWEEPS_PER_SLOW_LIMIT);
+    }
 
     /** Callers get half of it, so that the node can still accept, evict and dial. */
     private static long openFileLimit() {

@@ -1,65 +1,66 @@
 package dev.tallowpay.gateway.http;
 
+import dev.tallowpay.gateway.http.IoLoops.IoLoop;
 import dev.tallowpay.rpc.Loop;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AttributeKey;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** HTTP/1.1 and HTTP/2 on one port, on the node's loop. It knows nothing of the API. */
+/** HTTP/1.1 and HTTP/2 on one port. It is used, and accepts, on the node's loop, and knows nothing of the API. */
 public final class HttpServer {
-    private static final int BACKLOG = 8_192;
-
-    /** Of up to 64 KiB each, from one connection. More would keep other callers waiting behind its backlog. */
-    private static final int READS_PER_TURN = 4;
-
-    private static final int NEWCOMERS_PER_TURN = 16;
-
-    /** Each takes about 0.4 ms. */
-    private static final int HANDSHAKES_PER_TURN = 8;
+    static final int BACKLOG = 8_192;
 
     /** For requests that were already on their way when we announced the close. */
     private static final Duration GRACE = Duration.ofSeconds(1);
 
-    private static final AttributeKey<Long> CONNECTED_AFTER = AttributeKey.valueOf(HttpServer.class, "connectedAfter");
-
     private final Loop loop;
-
-    /** Connections that gathered during a pause, or need a handshake. The newest are the likeliest to be waiting still. */
-    private final Rationed newcomers;
-
-    private final Connections connections;
-    private final @Nullable SslContext tls;
+    private final HttpLimits limits;
+    private final IoLoops loops;
+    private final AtomicInteger open = new AtomicInteger();
+    private long sweeps;
     private @Nullable Channel listener;
+    private volatile @Nullable Runnable whenEmpty;
 
+    /** {@code handlers} is called on each loop that is to serve connections. */
     public HttpServer(
             Loop loop,
             HttpLimits limits,
+            IoThreads threads,
             @Nullable SslContext tls,
-            RequestHandler handler,
-            PrometheusRegistry metrics) {
+            Function<Loop, RequestHandler> handlers,
+            PrometheusRegistry registry) {
         this.loop = loop;
-        this.newcomers = Rationed.newestFirst(loop, tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
-        this.tls = tls;
-        this.connections = new Connections(loop, limits, handler, metrics);
+        this.limits = limits;
+        HttpMetrics metrics = new HttpMetrics(registry, open::get, this::ioThreads);
+        this.loops = new IoLoops(loop, threads, (own, sharers) -> {
+            var connections = new Connections(own, limits.sharedBy(sharers), handlers.apply(own), metrics, sweeps);
+            return new IoLoop(connections, new Entrance(connections, tls));
+        });
+        // The accept queue is dated by this loop's polls, whether or not it has connections.
+        loops.home().connections().horizon().keepAwake();
+        loop.every(limits.sweepPeriod(), () -> {
+            long sweep = ++sweeps;
+            loops.onEach(each -> each.connections().sweepAll(sweep));
+        });
     }
 
     public ChannelFuture listen(InetSocketAddress address) {
         // Half, since the table grows to the next power of two, and callers may be taking descriptors meanwhile.
-        DescriptorTable.growFor(Math.min(BACKLOG, connections.limits().connections()) / 2);
+        DescriptorTable.growFor(Math.min(BACKLOG, limits.connections()) / 2);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)
@@ -75,55 +76,34 @@ public final class HttpServer {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
-                        onAccepted(context, (Channel) accepted);
+                        onAccepted((SocketChannel) accepted);
                     }
                 })
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        accept(channel);
-                    }
-                })
+                // Netty asks for one, but no connection gets past the handler above.
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address);
         listener = bound.channel();
         return bound;
     }
 
-    private void onAccepted(ChannelHandlerContext listening, Channel channel) {
-        long horizon = connections.horizon().nanos();
-        channel.attr(CONNECTED_AFTER).set(horizon);
-        boolean late =
-                connections.handler().abandons(horizon, false) || loop.nanos() - horizon > Connection.PAUSE_NANOS;
-        if ((late || tls != null) && newcomers.size() < BACKLOG) {
-            newcomers.add(() -> listening.fireChannelRead(channel));
-        } else {
-            listening.fireChannelRead(channel);
-        }
-    }
-
-    private void accept(Channel channel) {
-        Connection connection =
-                connections.add(channel, channel.attr(CONNECTED_AFTER).get());
-        if (connection == null) {
-            return;
-        }
-        channel.pipeline().addLast(connection);
-        if (tls != null) {
-            SslHandler handler = tls.newHandler(channel.alloc());
-            // The sweep limits a slow handshake, and unlike a timer it does not count our own pauses.
-            handler.setHandshakeTimeoutMillis(0);
-            channel.pipeline().addLast(handler);
-        }
-        channel.pipeline().addLast(new ProtocolSniffer(connection), new Hangup(connection));
+    private void onAccepted(SocketChannel channel) {
+        long connectedAfter = loops.home().connections().horizon().nanos();
+        open.incrementAndGet();
+        channel.closeFuture().addListener(_ -> {
+            if (open.decrementAndGet() == 0 && whenEmpty != null) {
+                loop.execute(this::reportIfEmpty);
+            }
+        });
+        loops.next().run(chosen -> chosen.entrance().admit(channel, connectedAfter));
     }
 
     public int connections() {
-        return connections.size();
+        return open.get();
+    }
+
+    /** How many threads serve connections in place of the node's loop just now. */
+    public int ioThreads() {
+        return loops.helpersInUse();
     }
 
     /**
@@ -132,12 +112,29 @@ public final class HttpServer {
      * @param longestAnswer the most time that the handler can take
      */
     public void drain(Duration longestAnswer, Runnable stopped) {
-        newcomers.takeUpAll();
         if (listener != null) {
             listener.close();
         }
-        connections.announceClose(stopped);
-        loop.after(GRACE, () -> connections.snapshot().forEach(Connection::closeWhenAnswered));
-        loop.after(GRACE.plus(longestAnswer), () -> connections.snapshot().forEach(Connection::abort));
+        whenEmpty = stopped;
+        loops.settle();
+        loops.onEach(each -> {
+            each.entrance().admitAllWhoWait();
+            each.connections().announceClose();
+        });
+        loop.after(GRACE, () -> onEachConnection(Connection::closeWhenAnswered));
+        loop.after(GRACE.plus(longestAnswer), () -> onEachConnection(Connection::abort));
+        reportIfEmpty();
+    }
+
+    private void onEachConnection(Consumer<Connection> action) {
+        loops.onEach(each -> each.connections().snapshot().forEach(action));
+    }
+
+    private void reportIfEmpty() {
+        Runnable done = whenEmpty;
+        if (done != null && open.get() == 0) {
+            whenEmpty = null;
+            done.run();
+        }
     }
 }

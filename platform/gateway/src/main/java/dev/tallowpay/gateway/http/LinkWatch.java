@@ -1,8 +1,9 @@
 package dev.tallowpay.gateway.http;
 
-import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -37,7 +38,8 @@ final class LinkWatch {
 
     private static final int MOST_CREDIT = 40 * REQUESTS_PER_PING;
 
-    private final Loop loop;
+    private final Clock clock;
+    private final BiConsumer<Duration, Runnable> timer;
     private final Runnable ping;
     private final Supplier<Delivery> delivery;
     private final Runnable onAlive;
@@ -49,12 +51,18 @@ final class LinkWatch {
     private boolean cutOff;
 
     /** {@code onAlive} hears each time that a quiet caller is found to be reachable. */
-    LinkWatch(Loop loop, Runnable ping, Supplier<Delivery> delivery, Runnable onAlive) {
+    LinkWatch(
+            Clock clock,
+            BiConsumer<Duration, Runnable> timer,
+            Runnable ping,
+            Supplier<Delivery> delivery,
+            Runnable onAlive) {
         this.onAlive = onAlive;
-        this.loop = loop;
+        this.clock = clock;
+        this.timer = timer;
         this.ping = ping;
         this.delivery = delivery;
-        this.requestAt = loop.nanos() - PERIOD_NANOS;
+        this.requestAt = clock.nanos() - PERIOD_NANOS;
     }
 
     /** If this input ends a cut, says when the caller was last heard. */
@@ -69,7 +77,7 @@ final class LinkWatch {
     void onRequest() {
         if (!watching && inputAt - requestAt < PERIOD_NANOS) {
             watching = true;
-            loop.after(PERIOD, this::look);
+            timer.accept(PERIOD, this::look);
         }
         credit = watching ? Math.min(credit + 1, MOST_CREDIT) : 0;
         requestAt = inputAt;
@@ -79,7 +87,7 @@ final class LinkWatch {
     private void look() {
         Delivery state = pinged ? delivery.get() : Delivery.ACKNOWLEDGED;
         cutOff = state == Delivery.RETRANSMITTING;
-        boolean quiet = state == Delivery.ACKNOWLEDGED && loop.nanos() - requestAt >= PERIOD_NANOS;
+        boolean quiet = state == Delivery.ACKNOWLEDGED && clock.nanos() - requestAt >= PERIOD_NANOS;
         if (quiet && pinged) {
             onAlive.run();
         }
@@ -90,7 +98,7 @@ final class LinkWatch {
             pinged = true;
         }
         if (watching) {
-            loop.after(PERIOD, this::look);
+            timer.accept(PERIOD, this::look);
         }
     }
 }

@@ -2,7 +2,7 @@ package dev.tallowpay.gateway.http;
 
 import java.util.function.Consumer;
 
-/** What the server does with a request. */
+/** What one of the server's loops does with a request. */
 @FunctionalInterface
 public interface RequestHandler {
     /** Runs on the loop, and calls {@code respond} there exactly once: at once, or in a later turn. */
@@ -20,7 +20,17 @@ public interface RequestHandler {
     }
 
     /** The answer to {@link dev.tallowpay.overload.RetryPlan#ROOM_SETTING}, for a caller at the address with this hash. */
-    default boolean promiseRoom(long source) {
-        return true;
+    default void promiseRoom(long source, Consumer<Boolean> answer) {
+        answer.accept(true);
+    }
+
+    /** Whether a request is handled although its input is abandoned. Only its headers are known. */
+    default boolean spares(Inbound request) {
+        return false;
+    }
+
+    /** The caller of a request has hung up. The handler passes that on, on the thread of whoever listens. */
+    default void cancel(Cancellation cancellation) {
+        cancellation.cancel();
     }
 }

@@ -67,7 +67,7 @@ public final class Syntax {
         int at = start;
         for (; at + Long.BYTES <= end; at += Long.BYTES) {
             long word = Words.at(bytes, at);
-            if (((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & (0x80 * EACH_BYTE)) != 0) {
+            if (((word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE)) & (EACH_BYTE << 7)) != 0) {
                 break;
             }
         }

@@ -7,13 +7,16 @@ import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.gateway.http.IoThreads;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Roster;
@@ -56,7 +59,7 @@ final class Stage implements AutoCloseable {
             pricing.advertise(Standing.SERVING);
         });
         gateway = start(Tier.GATEWAY, pricing.address(), secret);
-        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(secret), tls, HttpLimits.DEFAULT);
+        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(secret), tls, HttpLimits.DEFAULT, IoThreads.NONE);
         role = CompletableFuture.supplyAsync(() -> GatewayRole.start(gateway, settings, edge()), gateway.loop())
                 .join();
     }
@@ -94,17 +97,21 @@ final class Stage implements AutoCloseable {
             }
 
             @Override
-            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-                // No rehearsal can wait for a request to grow this old.
-                boolean dismissed = edge.dismisses(flow, arrivedAt, new Deadline(deadline.nanos() - AGING_NANOS));
-                unanswered.addAndGet(dismissed ? 1 : 0);
-                return dismissed;
+            public Triage triage(Loop loop) {
+                Triage real = edge.triage(loop);
+                return new Triage() {
+                    @Override
+                    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                        // No rehearsal can wait for a request to grow this old.
+                        return real.dismisses(flow, arrivedAt, new Deadline(deadline.nanos() - AGING_NANOS));
+                    }
+                };
             }
 
             @Override
-            public void alsoDismissed(Flow flow) {
+            public void dismissed(Flow flow, long arrivedAt) {
                 unanswered.incrementAndGet();
-                edge.alsoDismissed(flow);
+                edge.dismissed(flow, arrivedAt);
             }
 
             @Override

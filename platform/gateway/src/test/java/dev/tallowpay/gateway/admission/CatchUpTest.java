@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class CatchUpTest {
     private static final long MILLI = 1_000_000;
 
-    private final CatchUp catchUp = new CatchUp(0);
+    private final CatchUp catchUp = new CatchUp(() -> 0, () -> 0);
     private boolean wasCutOff;
 
     /** Reads once a millisecond in one long turn, and counts the reads that are answered. */
@@ -21,7 +21,7 @@ class CatchUpTest {
 
     @Test
     void aSlowGatewayKeepsSomeOfItsTimeForPayments() {
-        var cold = new CatchUp(0);
+        var cold = new CatchUp(() -> 0, () -> 0);
 
         assertThat(LongStream.range(0, 1_000).filter(_ -> cold.hasTimeFor(Flow.QUOTE, 0, 0, 60 * MILLI)))
                 .hasSize(100);

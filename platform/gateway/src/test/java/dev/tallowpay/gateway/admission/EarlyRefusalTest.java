@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
+import dev.tallowpay.gateway.api.EdgeLink;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
@@ -14,8 +15,11 @@ import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.sim.VirtualLoop;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -34,8 +38,18 @@ class EarlyRefusalTest {
     private static final Call FORGED = Call.checkout("forged").set("authorization", "Bearer a.b." + "c".repeat(43));
 
     private final EdgeBench bench = new EdgeBench(1);
+    private final Loop reader = new VirtualLoop(new VirtualTime()) {
+        @Override
+        public long nanos() {
+            return bench.nanos();
+        }
+    };
     private final Api api = new Api(
-            TokenKeys.of(Call.TOKEN_KEY), 1, bench.edge(0), bench::nanos, new ApiMetrics(new PrometheusRegistry()));
+            TokenKeys.of(Call.TOKEN_KEY),
+            1,
+            EdgeLink.direct(bench.edge(0), reader),
+            bench::nanos,
+            new ApiMetrics(new PrometheusRegistry()));
     private final List<Consumer<Reply>> inFlight = new ArrayList<>();
     private final List<Boolean> retries = new ArrayList<>();
     private int room;

@@ -17,6 +17,8 @@ import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Mutations;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.sim.VirtualLoop;
+import dev.tallowpay.rpc.sim.VirtualTime;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.math.BigInteger;
@@ -54,10 +56,12 @@ class ParserPropertiesTest {
     private final Api api = new Api(
             TokenKeys.of(Call.TOKEN_KEY),
             4,
-            (attempt, done) -> {
-                attempts.add(attempt);
-                done.accept(TestGateway.receipt(attempt));
-            },
+            EdgeLink.direct(
+                    (attempt, done) -> {
+                        attempts.add(attempt);
+                        done.accept(TestGateway.receipt(attempt));
+                    },
+                    new VirtualLoop(new VirtualTime())),
             Clock.SYSTEM,
             new ApiMetrics(new PrometheusRegistry()));
 

@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.bench;
 
 import com.sun.management.ThreadMXBean;
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.gateway.http.IoThreads;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Http1Wire;
 import dev.tallowpay.gateway.kit.Http2Wire;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Arguments: any of {@code http1}, {@code tls}, {@code huffman}, {@code refuse}, {@code parsed} or {@code unread}
  * (refuse after parsing the body, or before checking the token), {@code reconnect} (a connection for each request),
  * {@code batch=N} (requests that each of six callers sends at once) and {@code rate=N} (a second; otherwise, flat out).
+ * With {@code helpers=N} the gateway may use that many I/O threads, and with {@code always} it does at any load.
  */
 public final class GatewayBenchmark {
     private static final int CLIENTS = 6;
@@ -50,8 +52,8 @@ public final class GatewayBenchmark {
 
     private void run() throws Exception {
         Tls tls = options.contains("tls") ? new Tls() : null;
-        try (TestGateway gateway =
-                        new TestGateway(new StubEdge(options), HttpLimits.DEFAULT, tls == null ? null : tls.server());
+        try (TestGateway gateway = new TestGateway(
+                        new StubEdge(options), HttpLimits.DEFAULT, ioThreads(), tls == null ? null : tls.server());
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<?>> clients = new ArrayList<>();
             for (int i = 0; i < CLIENTS; i++) {
@@ -66,6 +68,11 @@ public final class GatewayBenchmark {
                 client.get();
             }
         }
+    }
+
+    private IoThreads ioThreads() {
+        IoThreads usual = IoThreads.forCores(1 + number("helpers", 0));
+        return options.contains("always") ? new IoThreads(usual.helpers(), -1, -1, usual.period()) : usual;
     }
 
     private void measure(String loopName) throws InterruptedException {

@@ -5,11 +5,13 @@ import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
+import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,8 +33,13 @@ record StubEdge(boolean refuses, boolean parsesFirst, boolean dismisses) impleme
     }
 
     @Override
-    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-        return dismisses;
+    public Triage triage(Loop loop) {
+        return new Triage() {
+            @Override
+            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                return dismisses;
+            }
+        };
     }
 
     @Override

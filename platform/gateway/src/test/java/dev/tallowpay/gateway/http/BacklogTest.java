@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
     private final VirtualTime time = new VirtualTime();
     private final VirtualLoop loop = new VirtualLoop(time);
-    private final Connections all = new Connections(loop, HttpLimits.DEFAULT, (_, _) -> {}, new PrometheusRegistry());
+    private final Connections all = new Connections(
+            loop, HttpLimits.DEFAULT, (_, _) -> {}, new HttpMetrics(new PrometheusRegistry(), () -> 0, () -> 0), 0);
 
     @Test
     void deepBacklogsTakeTurnsWhileOtherConnectionsAreReadInEach() {

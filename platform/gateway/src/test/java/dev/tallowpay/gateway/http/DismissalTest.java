@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
@@ -11,6 +12,7 @@ import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Loop;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,12 +36,17 @@ class DismissalTest {
         }
 
         @Override
-        public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
-            return asked.incrementAndGet() == 1;
+        public Triage triage(Loop loop) {
+            return new Triage() {
+                @Override
+                public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                    return asked.incrementAndGet() == 1;
+                }
+            };
         }
 
         @Override
-        public void alsoDismissed(Flow flow) {
+        public void dismissed(Flow flow, long arrivedAt) {
             counted.incrementAndGet();
         }
     });
@@ -58,7 +65,7 @@ class DismissalTest {
                 .extracting(answer -> answer.headers().remove("x-request-id"))
                 .containsExactly("a", "b", "c");
         assertThat(answers).containsOnly(answers.getFirst());
-        assertThat(counted).hasValue(2);
+        assertThat(counted).hasValue(3);
         assertThat(wire.call(marked("later")).status()).isEqualTo(201);
     }
 

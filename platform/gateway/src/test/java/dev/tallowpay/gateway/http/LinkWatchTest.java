@@ -18,7 +18,7 @@ class LinkWatchTest {
     private int foundAlive;
     private Delivery delivery = Delivery.ACKNOWLEDGED;
     private final LinkWatch watch =
-            new LinkWatch(new VirtualLoop(time), () -> pings++, () -> delivery, () -> foundAlive++);
+            new LinkWatch(time, new VirtualLoop(time)::after, () -> pings++, () -> delivery, () -> foundAlive++);
 
     private OptionalLong request() {
         time.pass(Duration.ofMillis(1));

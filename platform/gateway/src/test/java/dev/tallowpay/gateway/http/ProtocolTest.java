@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
@@ -14,6 +15,8 @@ import dev.tallowpay.gateway.kit.Mutations;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Loop;
 import io.netty.handler.codec.http2.Http2Error;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -171,8 +174,13 @@ class ProtocolTest {
         AtomicBoolean abandoning = new AtomicBoolean();
         Edge waking = new Edge() {
             @Override
-            public boolean abandons(long waitingSince, boolean wasCutOff) {
-                return abandoning.get();
+            public Triage triage(Loop loop) {
+                return new Triage() {
+                    @Override
+                    public boolean abandons(long waitingSince, boolean wasCutOff) {
+                        return abandoning.get();
+                    }
+                };
             }
 
             @Override
@@ -202,13 +210,56 @@ class ProtocolTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aRequestThatCanWaitIsNotAbandoned(Protocol protocol) throws Exception {
+        AtomicBoolean abandoning = new AtomicBoolean();
+        Edge waking = new Edge() {
+            @Override
+            public Triage triage(Loop loop) {
+                return new Triage() {
+                    @Override
+                    public boolean abandons(long waitingSince, boolean wasCutOff) {
+                        return abandoning.get();
+                    }
+
+                    @Override
+                    public boolean spares(Deadline deadline) {
+                        return deadline.remainingNanos(loop.nanos()) > TimeUnit.SECONDS.toNanos(2);
+                    }
+                };
+            }
+
+            @Override
+            public void submit(Attempt attempt, Consumer<Verdict> done) {
+                done.accept(TestGateway.receipt(attempt));
+            }
+        };
+        try (TestGateway woken = new TestGateway(waking);
+                Wire wire = protocol.over(woken.socket())) {
+            wire.call(Call.of("GET", "/nowhere"));
+            abandoning.set(true);
+
+            assertThat(wire.call(Call.checkout("patient").set("deadline-ms", "30000"))
+                            .status())
+                    .isEqualTo(201);
+            wire.send(Call.checkout("hurried"));
+            assertThat(wire.readUnlessAbandoned()).isEmpty();
+        }
+    }
+
     @Test
     void theTimeForABacklogMayRunOutInTheMiddleOfARead() throws Exception {
         AtomicBoolean answeredOne = new AtomicBoolean();
         Edge waking = new Edge() {
             @Override
-            public boolean abandons(long waitingSince, boolean wasCutOff) {
-                return answeredOne.get();
+            public Triage triage(Loop loop) {
+                return new Triage() {
+                    @Override
+                    public boolean abandons(long waitingSince, boolean wasCutOff) {
+                        return answeredOne.get();
+                    }
+                };
             }
 
             @Override

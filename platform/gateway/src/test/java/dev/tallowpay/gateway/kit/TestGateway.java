@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.kit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.domain.Receipt;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
@@ -12,6 +14,7 @@ import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
+import dev.tallowpay.gateway.http.IoThreads;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Loop;
@@ -51,13 +54,21 @@ public final class TestGateway implements AutoCloseable {
     }
 
     public TestGateway(Edge edge, HttpLimits limits, @Nullable SslContext tls) {
-        this(_ -> edge, ANY_PORT, limits, tls);
+        this(edge, limits, IoThreads.NONE, tls);
+    }
+
+    public TestGateway(Edge edge, HttpLimits limits, IoThreads threads, @Nullable SslContext tls) {
+        this(_ -> edge, ANY_PORT, limits, threads, tls);
     }
 
     private TestGateway(
-            Function<Node, Edge> edge, InetSocketAddress pricing, HttpLimits limits, @Nullable SslContext tls) {
+            Function<Node, Edge> edge,
+            InetSocketAddress pricing,
+            HttpLimits limits,
+            IoThreads threads,
+            @Nullable SslContext tls) {
         node = start(Tier.GATEWAY, pricing);
-        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(Call.TOKEN_KEY), tls, limits);
+        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(Call.TOKEN_KEY), tls, limits, threads);
         role = onLoop(() -> GatewayRole.start(node, settings, edge.apply(node)));
         while (!onLoop(role::ready)) {
             Thread.onSpinWait();
@@ -71,6 +82,7 @@ public final class TestGateway implements AutoCloseable {
                 node -> new CoordinatedEdge(node, RetryBudget.MAX_SHARE, RateMemory.NONE),
                 pricing.address(),
                 HttpLimits.DEFAULT,
+                IoThreads.NONE,
                 null);
     }
 
@@ -117,6 +129,10 @@ public final class TestGateway implements AutoCloseable {
 
     public Socket socket() throws IOException {
         return new Socket(address.getAddress(), address.getPort());
+    }
+
+    public int ioThreads() {
+        return onLoop(() -> (Integer) requireNonNull(role.status().get("io_threads")));
     }
 
     public Loop loop() {

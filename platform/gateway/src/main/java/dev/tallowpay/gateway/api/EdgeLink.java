@@ -1,0 +1,94 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Head;
+import dev.tallowpay.gateway.admission.Triage;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.rpc.Loop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** How a loop that serves sockets reaches the edge, which lives on the node's loop. Answers come back on the first. */
+public final class EdgeLink {
+    /** Batches that the node's loop has yet to take up: a few milliseconds of its time. */
+    private static final int MAX_AHEAD = 8;
+
+    private final Edge edge;
+    private final Triage triage;
+    private final boolean local;
+    private final Executor there;
+    private final Executor back;
+
+    private EdgeLink(Edge edge, Triage triage, boolean local, Executor there, Executor back) {
+        this.edge = edge;
+        this.triage = triage;
+        this.local = local;
+        this.there = there;
+        this.back = back;
+    }
+
+    /** For the node's loop itself. */
+    public static EdgeLink direct(Edge edge, Loop home) {
+        return new EdgeLink(edge, edge.triage(home), true, Runnable::run, Runnable::run);
+    }
+
+    /** Call on {@code helper}. */
+    public static EdgeLink across(Edge edge, Loop helper, Loop home) {
+        Semaphore room = new Semaphore(MAX_AHEAD);
+        Executor bounded = batch -> {
+            awaitRoom(room, home);
+            home.execute(() -> {
+                room.release();
+                batch.run();
+            });
+        };
+        return new EdgeLink(edge, edge.triage(helper), false, new Courier(helper, bounded), new Courier(home, helper));
+    }
+
+    /**
+     * A helper that is far ahead stands still. The excess then waits in its sockets, where it takes no heap and where its
+     * {@link Triage} sees how old it is. The node's loop never waits for a helper.
+     */
+    private static void awaitRoom(Semaphore room, Loop home) {
+        try {
+            boolean done = false;
+            while (!done) {
+                done = room.tryAcquire(1, TimeUnit.SECONDS) || home.netty().isShuttingDown();
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("nothing interrupts a loop", e);
+        }
+    }
+
+    Triage triage() {
+        return triage;
+    }
+
+    /** A helper does not ask: a second crossing would cost more than the parsing that it might save. */
+    boolean turnAway(Head head, Consumer<Verdict> done) {
+        return local && edge.turnAway(head, done);
+    }
+
+    void submit(Attempt attempt, Consumer<Verdict> done) {
+        if (local) {
+            edge.submit(attempt, done);
+        } else {
+            there.execute(() -> edge.submit(attempt, verdict -> back.execute(() -> done.accept(verdict))));
+        }
+    }
+
+    void promiseRoom(long source, Consumer<Boolean> answer) {
+        there.execute(() -> {
+            boolean room = edge.promiseRoom(source);
+            back.execute(() -> answer.accept(room));
+        });
+    }
+
+    /** Runs the action on the node's loop. */
+    void tell(Consumer<Edge> action) {
+        there.execute(() -> action.accept(edge));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tallowpay.gateway.http;
+
+import dev.tallowpay.rpc.HelperLoops;
+import dev.tallowpay.rpc.Loop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * The loops that serve a server's connections: the node's own while that has room, and helpers while it has not. Used on
+ * the node's loop.
+ */
+final class IoLoops {
+    /** Only its own thread may use the parts of one. */
+    record IoLoop(Connections connections, Entrance entrance) {
+        void run(Consumer<IoLoop> task) {
+            if (connections.onThread()) {
+                task.accept(this);
+            } else {
+                connections.loop().execute(() -> task.accept(this));
+            }
+        }
+    }
+
+    /** Helpers work only when there is plenty, so they always let a batch gather. */
+    private static final Duration HELPER_TURN_PAUSE = Duration.ofNanos(500_000);
+
+    private final ThreadMXBean cpu = ManagementFactory.getThreadMXBean();
+    private final IoThreads threads;
+    private final BiFunction<Loop, Integer, IoLoop> factory;
+    private final IoLoop home;
+    private final List<IoLoop> all = new ArrayList<>();
+    private volatile boolean spread;
+    private boolean settled;
+    private int placed;
+    private long lookedAt;
+    private long cpuNanos;
+
+    /** {@code factory} is called on each loop, with the number of loops among which it shares the limits. */
+    IoLoops(Loop node, IoThreads threads, BiFunction<Loop, Integer, IoLoop> factory) {
+        this.threads = threads;
+        this.factory = factory;
+        this.home = factory.apply(node, 1);
+        all.add(home);
+        if (threads.helpers() > 0) {
+            lookedAt = node.nanos();
+            cpuNanos = cpuNanos();
+            node.every(threads.period(), () -> look(node));
+        }
+    }
+
+    IoLoop home() {
+        return home;
+    }
+
+    /** Where a new connection belongs. */
+    IoLoop next() {
+        placed = spread ? placed % threads.helpers() + 1 : 0;
+        return all.get(placed);
+    }
+
+    void onEach(Consumer<IoLoop> task) {
+        all.forEach(loop -> loop.run(task));
+    }
+
+    /** From now on, connections stay where they are. */
+    void settle() {
+        settled = true;
+    }
+
+    int helpersInUse() {
+        return spread ? threads.helpers() : 0;
+    }
+
+    /** It goes by CPU time and not by delay: a loop that is starved of CPU would only lose by more threads. */
+    private void look(Loop node) {
+        if (settled) {
+            return;
+        }
+        long used = cpuNanos() - cpuNanos;
+        long elapsed = node.nanos() - lookedAt;
+        cpuNanos += used;
+        lookedAt += elapsed;
+        double load = (double) used / elapsed;
+        boolean wanted = spread ? load >= threads.gatherBelow() : load > threads.spreadAbove();
+        while (wanted && all.size() <= threads.helpers()) {
+            Loop helper = HelperLoops.start(node, all.size(), HELPER_TURN_PAUSE);
+            all.add(CompletableFuture.supplyAsync(() -> factory.apply(helper, threads.helpers()), helper)
+                    .join());
+        }
+        spread = wanted;
+        if (spread) {
+            home.connections().handOver(() -> next().connections());
+        } else {
+            all.subList(1, all.size())
+                    .forEach(helper -> helper.run(own -> own.connections().handOver(home::connections)));
+        }
+    }
+
+    private long cpuNanos() {
+        long sum = 0;
+        for (IoLoop loop : all) {
+            sum += cpu.getThreadCpuTime(loop.connections().thread().threadId());
+        }
+        return sum;
+    }
+}

@@ -30,7 +30,8 @@ final class CapacityCommand implements Callable<Integer> {
     @Option(
             names = "--mix",
             paramLabel = "M",
-            description = "checkout (the default), retail, or a scenario whose market and requests to use.")
+            description =
+                    "checkout (the default) or retail, with 2 million shoppers and 1 million products; or a scenario, such as steady, whose market and requests to use.")
     private String mix = "checkout";
 
     @Option(names = "--hold", paramLabel = "SECONDS", description = "How long the rate must be held. Default: 10.")

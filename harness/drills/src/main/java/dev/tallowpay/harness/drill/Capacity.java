@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;
+import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.history.DrillLog;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.load.Arrivals;
@@ -75,7 +76,8 @@ public final class Capacity {
     private static Measurement search(
             Placing placing, Workload workload, Duration confirmation, boolean audited, Consumer<String> notes)
             throws IOException, InterruptedException {
-        try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of())) {
+        CoreSplit cores = placing.coreSplit();
+        try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of(), cores)) {
             stage.up(notes);
             try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, notes);
                     LoadGenerator generator = placing.sendsLoad()
@@ -83,8 +85,11 @@ public final class Capacity {
                             : null) {
                 others.preload(generator);
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());
-                JointTrials trials = new JointTrials(placing, others, resources, generator, notes);
-                Trial best = new CapacitySearch(trials).find(confirmation).orElse(Trial.NONE);
+                JointTrials trials = new JointTrials(placing, others, resources, generator, cores, notes);
+                Trial best;
+                try (var _ = cores.confineGenerator()) {
+                    best = new CapacitySearch(trials).find(confirmation).orElse(Trial.NONE);
+                }
                 if (audited) {
                     Json.write(placing.part().drillLog(), log(stage));
                     others.auditAndPart(generator);
@@ -112,11 +117,11 @@ public final class Capacity {
     private static CapacityReport report(Measurement found, Report history) {
         Report.Verdict verdict = history.verdict();
         List<String> voidCauses = new ArrayList<>(history.voidCauses());
-        if (!found.held().held() && verdict == Report.Verdict.PASS) {
-            verdict = found.trials().getLast().generatorLagged() ? Report.Verdict.VOID : Report.Verdict.FAIL;
-            if (verdict == Report.Verdict.VOID) {
-                voidCauses.add("the generator lagged even at the lowest rate");
-            }
+        if (verdict == Report.Verdict.PASS && found.limitedByGenerator()) {
+            verdict = Report.Verdict.VOID;
+            voidCauses.add("the generator lagged before the cluster did; give it hosts of its own with --load-hosts");
+        } else if (verdict == Report.Verdict.PASS && !found.held().held()) {
+            verdict = Report.Verdict.FAIL;
         }
         return new CapacityReport(verdict, voidCauses, history, found);
     }

@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds the highest rate that is held: climb, warm up, bracket it with short trials, and step down from there
- * with long ones. Near its limit a cluster misses now and then at any rate, so the steps down are small: one
- * unlucky trial must not cost much.
+ * Finds the highest rate that is held: climb, warm up, find with short trials where requests begin to be refused, and walk
+ * from there with long ones. A cluster misses now and then at any rate, so a miss proves little. The walk goes down until
+ * a rate is held, and then up again until it meets fresh misses: a bad spell costs time, and not the result.
  */
 final class CapacitySearch {
     private static final double FIRST_RATE = 2_000;
@@ -17,14 +17,10 @@ final class CapacitySearch {
     private static final double HIGHEST_RATE = 2_000_000;
     private static final double CLIMB = 2;
     private static final double BRACKET = 1.12;
-    private static final double RETREAT = 0.96;
-    private static final int RETREATS_OF_ONE_LENGTH = 8;
-    private static final int TRIES = 2;
+    private static final double STRIDE = 1.05;
+    static final int TRIES = 2;
     private static final double KEEPING_UP_SHARE = 0.8;
     private static final double CARRIED_SHARE = 0.99;
-
-    /** If not even this share of what is carried is held in four tries, latency is the limit, and is sought instead. */
-    private static final double WITHIN_REACH = 0.6;
 
     private static final Duration WARM_UP = Duration.ofSeconds(12);
     private static final Duration STEP = Duration.ofSeconds(1);
@@ -40,23 +36,43 @@ final class CapacitySearch {
         this.trials = trials;
     }
 
-    /** Returns the confirming trial, which is the last one run; empty if not even a trickle is held. */
+    /** Returns the highest long trial that was held; empty if not even a trickle is held. */
     Optional<Trial> find(Duration confirmation) throws IOException, InterruptedException {
         double carried = trials.run(climb(), WARM_UP, false).goodputPerS();
         // One hiccup spoils a short trial's p99, so the search starts from where requests begin to be refused.
         double rate = limit(Math.max(LOWEST_RATE, carried), trial -> trial.goodShare() >= CARRIED_SHARE);
-        if (!passes(WITHIN_REACH * rate, 2 * TRIES, Trial::held)) {
-            rate = limit(WITHIN_REACH * rate, Trial::held);
-        }
-        for (int misses = 0; rate >= LOWEST_RATE; misses++) {
+        for (int misses = 0; rate >= LOWEST_RATE; rate /= stride(misses++)) {
             Trial trial = trials.run(rate, confirmation, true);
             if (trial.held()) {
-                return Optional.of(trial);
+                return Optional.of(raise(rate, trial, confirmation));
             }
-            // The steps grow at last, so that a hopeless search ends.
-            rate *= Math.pow(RETREAT, 1 + Math.floorDiv(misses, RETREATS_OF_ONE_LENGTH));
         }
         return Optional.empty();
+    }
+
+    private Trial raise(double from, Trial held, Duration confirmation) throws IOException, InterruptedException {
+        Trial best = held;
+        double rate = from;
+        for (int gains = 0, misses = 0; misses < TRIES && rate < HIGHEST_RATE; ) {
+            double higher = rate * stride(gains);
+            Trial trial = trials.run(higher, confirmation, true);
+            if (trial.held()) {
+                best = trial;
+                rate = higher;
+                gains++;
+                misses = 0;
+            } else {
+                // Only the shortest stride can end the search.
+                misses += stride(gains) > STRIDE ? 0 : 1;
+                gains = 0;
+            }
+        }
+        return best;
+    }
+
+    /** Strides lengthen while they lead the same way, so that a far goal is soon reached. */
+    private static double stride(int taken) {
+        return Math.min(CLIMB, Math.pow(STRIDE, 1 << Math.min(4, taken / 2)));
     }
 
     /** Cold nodes are slow at any rate, so the climb, which warms them, looks only at whether they keep up. */

@@ -1,7 +1,9 @@
 package dev.tallowpay.harness.drill;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.load.LoadGenerator;
 import dev.tallowpay.harness.load.Trial;
 import dev.tallowpay.rpc.Tier;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +31,17 @@ final class JointTrials implements CapacitySearch.Trials {
     private final @Nullable LoadGenerator generator;
     private final Consumer<String> notes;
     private final List<Trial> trials = new ArrayList<>();
-    private final Map<String, Double> cpuUsByTier = new LinkedHashMap<>();
+    private final Map<Trial, Cost> costs = new HashMap<>();
+    private final int ownCores = Runtime.getRuntime().availableProcessors();
+    private final CoreSplit split;
     private int cores;
+
+    /** CPU-us a request. */
+    private record Cost(Map<String, Double> byTier, double generator) {
+        double servers() {
+            return byTier.values().stream().mapToDouble(Double::doubleValue).sum();
+        }
+    }
 
     /** @param generator null on a machine that sends no load */
     JointTrials(
@@ -37,11 +49,13 @@ final class JointTrials implements CapacitySearch.Trials {
             Rendezvous others,
             Resources resources,
             @Nullable LoadGenerator generator,
+            CoreSplit split,
             Consumer<String> notes) {
         this.placing = placing;
         this.others = others;
         this.resources = resources;
         this.generator = generator;
+        this.split = split;
         this.notes = notes;
     }
 
@@ -49,6 +63,7 @@ final class JointTrials implements CapacitySearch.Trials {
     public Trial run(double perSecond, Duration length, boolean untilLost) throws IOException, InterruptedException {
         others.setOffTogether("ready" + trials.size());
         double[] before = resources.sample().cpuS();
+        double ownBefore = ownCpuS();
         Trial own = generator == null ? Trial.NONE : generator.trials().run(perSecond, length, untilLost);
         Trial trial = pool(own);
         double[] after = resources.sample().cpuS();
@@ -61,10 +76,14 @@ final class JointTrials implements CapacitySearch.Trials {
         double[] counts = sum(
                 "counts",
                 generator == null ? 0 : (double) generator.trials().lastRequests(),
-                Runtime.getRuntime().availableProcessors());
+                ownCores,
+                generator == null ? 0 : ownCpuS() - ownBefore);
+        Map<String, Double> cpuUsByTier = new LinkedHashMap<>();
         for (Tier tier : Tier.values()) {
             cpuUsByTier.put(tier.label(), cpuS[tier.ordinal()] * 1e6 / Math.max(1, counts[0]));
         }
+        Cost cost = new Cost(cpuUsByTier, counts[2] * 1e6 / Math.max(1, counts[0]));
+        costs.put(trial, cost);
         cores = (int) counts[1];
         trials.add(trial);
         notes.accept("%,9.0f/s for %5s %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s"
@@ -74,18 +93,19 @@ final class JointTrials implements CapacitySearch.Trials {
                         length.toMillis() / 1e3,
                         100 * trial.goodShare(),
                         trial.p99Ms(),
-                        cpuUs(),
+                        cost.servers(),
                         trial.held() ? "held" : trial.generatorLagged() ? "the generator lagged" : "not held"));
         return trial;
     }
 
-    /** With the CPU of the last trial. */
     Measurement measurement(Trial held) {
-        return new Measurement(cores, held, cpuUs(), cpuUsByTier, trials);
+        Cost cost = costs.getOrDefault(held, requireNonNull(costs.get(trials.getLast())));
+        return new Measurement(
+                cores, split.generator().size(), held, cost.servers(), cost.byTier(), cost.generator(), trials);
     }
 
-    private double cpuUs() {
-        return cpuUsByTier.values().stream().mapToDouble(Double::doubleValue).sum();
+    private static double ownCpuS() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
     }
 
     private Trial pool(Trial own) throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -55,6 +56,11 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
     /** How many machines the cluster has. */
     int parts() {
         return shared ? cluster.topology().hosts().size() : 1;
+    }
+
+    /** Among several machines, the generator gets cores of its own by getting hosts of its own. */
+    CoreSplit coreSplit() throws IOException {
+        return shared ? CoreSplit.NONE : CoreSplit.ofThisProcess();
     }
 
     boolean sendsLoad() {

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.drill;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.faults.Injector;
 import dev.tallowpay.harness.faults.PrivateNetwork;
@@ -33,6 +34,9 @@ final class Run {
     /** Time for every machine to learn the start, on top of the warm-up. */
     private static final Duration AGREEING = Duration.ofSeconds(5);
 
+    /** Shares of a capacity run on the cores on which it was measured. Below this the generator needs too little to matter. */
+    private static final double FULL_LOAD_PER_S = 20_000;
+
     private final Scenario scenario;
     private final DrillOptions options;
     private final @Nullable PrivateNetwork network;
@@ -51,7 +55,9 @@ final class Run {
     void record() throws IOException, InterruptedException {
         Workload workload = scenario.workload().apply(capacityPerS());
         Placing placing = placing();
-        try (Stage stage = new Stage(placing.cluster(), placing.part(), options.policy(), scenario.faults())) {
+        CoreSplit cores =
+                scenario.needsCapacity() && capacityPerS() >= FULL_LOAD_PER_S ? placing.coreSplit() : CoreSplit.NONE;
+        try (Stage stage = new Stage(placing.cluster(), placing.part(), options.policy(), scenario.faults(), cores)) {
             stage.up(progress);
             try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, progress);
                     LoadGenerator generator =
@@ -60,7 +66,7 @@ final class Run {
                     generator.reserveMemory();
                 }
                 others.preload(generator);
-                Json.write(placing.part().drillLog(), play(stage, generator, others));
+                Json.write(placing.part().drillLog(), play(stage, cores, generator, others));
                 others.auditAndPart(generator);
             }
         }
@@ -80,7 +86,7 @@ final class Run {
                 network == null ? scenario.topology() : scenario.topology().withAddressPerNode(), options.out());
     }
 
-    private DrillLog play(Stage stage, @Nullable LoadGenerator generator, Rendezvous others)
+    private DrillLog play(Stage stage, CoreSplit cores, @Nullable LoadGenerator generator, Rendezvous others)
             throws IOException, InterruptedException {
         Injector injector = new Injector(stage.fleet(), stage.shim(), stage.backups(), network);
         injector.prepare(scenario.faults());
@@ -94,7 +100,8 @@ final class Run {
         Timeline timeline = new Timeline(stage.fleet(), injector, zeroNanos, note);
         Resources resources = new Resources(stage.fleet(), zeroNanos);
         observers.put(Metric.MEMORY_GROWTH, resources::memoryGrowth);
-        try (Ticker ticker = new Ticker(zeroNanos, voidCauses::add)) {
+        try (var _ = cores.confineGenerator();
+                Ticker ticker = new Ticker(zeroNanos, voidCauses::add)) {
             ticker.every(Duration.ofSeconds(1), resources::sample);
             watchSettlement(stage.fleet(), ticker);
             automate(stage.fleet(), ticker, note);

@@ -6,6 +6,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Launch;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.faults.FaultPlan;
 import dev.tallowpay.harness.faults.Fleet;
 import dev.tallowpay.harness.faults.Shim;
@@ -22,6 +23,7 @@ import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +40,7 @@ final class Stage implements AutoCloseable {
     private final Fleet fleet;
 
     /** @param cluster made in {@link #clusterDir} */
-    Stage(Cluster cluster, Part part, PolicyName policy, List<FaultPlan> faults)
+    Stage(Cluster cluster, Part part, PolicyName policy, List<FaultPlan> faults, CoreSplit cores)
             throws IOException, InterruptedException {
         this.part = part;
         this.policy = policy;
@@ -53,13 +55,15 @@ final class Stage implements AutoCloseable {
         // Real devices have CPUs of their own, so the generator must not starve among hundreds of nodes. Linux
         // may share CPU out by session first, and then niceness only counts within the generator's session.
         boolean crowded = cluster.localSlots().size() > Runtime.getRuntime().availableProcessors();
+        List<String> prefix = new ArrayList<>(cores.nodePrefix());
+        prefix.addAll(crowded ? List.of("nice", "-n", "10") : List.of());
         this.fleet = new Fleet(
                 cluster,
                 node -> new Launch(
                         HarnessSettings.MAIN_CLASS,
                         flags,
                         environments.getOrDefault(node.name(), Map.of()),
-                        crowded ? List.of("nice", "-n", "10") : List.of(),
+                        prefix,
                         !crowded));
     }
 

@@ -17,6 +17,7 @@ enum Tool {
     CC("cc", "gcc", "disk and clock faults"),
     IP("ip", "iproute2", "network faults"),
     SS("ss", "iproute2", "network faults"),
+    TASKSET("taskset", "util-linux", "drills at full load"),
     UNSHARE("unshare", "util-linux", "network faults");
 
     private final String program;

@@ -41,7 +41,7 @@ public final class HistoryText {
     }
 
     private List<String> request(Request request) {
-        String key = Names.key(request.getId());
+        String key = Names.key(request.getId()).toString();
         String parties = Names.subject(request.getShopper())
                 + (request.getCounterpart() == request.getShopper()
                         ? ""
@@ -57,15 +57,15 @@ public final class HistoryText {
         List<String> lines = new ArrayList<>();
         lines.add(time(request.getPlannedUs()) + " " + key + " " + kind.label() + " " + parties + about
                 + (request.getAmount() == 0 ? "" : " amount=" + request.getAmount()));
-        request.getAttemptsList().forEach(attempt -> lines.add(attempt(request, key, attempt)));
+        request.getAttemptsList().forEach(attempt -> lines.add(attempt(request, attempt)));
         return lines;
     }
 
-    private String attempt(Request request, String key, Attempt attempt) {
+    private String attempt(Request request, Attempt attempt) {
         StringBuilder line = new StringBuilder(
                         time(request.getPlannedUs() + attempt.getPlannedUs() + attempt.getWaitUs()))
                 .append("   ")
-                .append(Names.attemptId(key, attempt.getNumber()))
+                .append(Names.attemptId(request.getId(), attempt.getNumber()))
                 .append(attempt.getAltered() ? " altered" : "")
                 .append(String.format(
                         Locale.ROOT, " gateway=%d after %.1f ms: ", attempt.getGateway(), attempt.getTookUs() / 1e3))

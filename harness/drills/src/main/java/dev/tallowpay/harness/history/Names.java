@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.history;
 
+import java.util.UUID;
+
 /**
  * The numbers that a history stores, and the names that the API sees for them.
  *
@@ -9,6 +11,7 @@ public final class Names {
     public static final int NOBODY = -1;
 
     private static final String[] ROLES = {"shopper", "merchant", "operator"};
+    private static final String[] SUBJECT_PREFIXES = {"shopper:s", "merchant:m", "operator:o"};
     private static final int SHOPPER = 0;
     private static final int MERCHANT = 1;
     private static final int OPERATOR = 2;
@@ -46,7 +49,12 @@ public final class Names {
 
     /** Such as {@code shopper:s17}. */
     public static String subject(int owner) {
-        return owner == NOBODY ? "a stranger" : ROLES[owner & 3] + ":" + id(owner);
+        return owner == NOBODY ? "a stranger" : subjectPrefix(owner) + index(owner);
+    }
+
+    /** A subject without its index. */
+    public static String subjectPrefix(int owner) {
+        return SUBJECT_PREFIXES[owner & 3];
     }
 
     /** The inverse of {@link #subject}, or {@link #NOBODY}. */
@@ -74,19 +82,28 @@ public final class Names {
         return (int) (request >>> 38);
     }
 
-    public static String key(long request) {
-        return "k" + Long.toString(request, Character.MAX_RADIX);
+    /** A request's idempotency key. It looks random, as real keys are, so that no store gains by their order. */
+    public static UUID key(long request) {
+        long high = Catalog.scramble(request);
+        long low = Catalog.scramble(~request);
+        // The version and variant of a random UUID.
+        return new UUID((high & ~0xf000L) | 0x4000L, low >>> 2 | Long.MIN_VALUE);
     }
 
-    public static String attemptId(String key, int attempt) {
-        return key + "." + attempt;
+    public static String attemptId(long request, int attempt) {
+        return "k" + request + "." + attempt;
     }
 
-    /** Which of a key's attempts a request id names; -1 for none. */
-    public static int attemptNumber(String key, String attemptId) {
-        return attemptId.startsWith(key) && attemptId.startsWith(".", key.length())
-                ? number(attemptId, key.length() + 1)
-                : -1;
+    /** Which of a request's attempts an {@link #attemptId} names; -1 for none. */
+    public static int attemptNumber(long request, String attemptId) {
+        int dot = attemptId.indexOf('.');
+        try {
+            return dot > 0 && attemptId.startsWith("k") && Long.parseLong(attemptId, 1, dot, 10) == request
+                    ? number(attemptId, dot + 1)
+                    : -1;
+        } catch (NumberFormatException notOurs) {
+            return -1;
+        }
     }
 
     /** The whole number that fills the text from an offset on; -1 if there is none. */

@@ -13,11 +13,6 @@ record Ask(Kind kind, int caller, String method, String path, String bodyStart, 
         return bodyStart.endsWith(":");
     }
 
-    /** An altered body is a different request under the same key. */
-    String body(boolean altered) {
-        return alterable() ? bodyStart + (record.getAmount() + (altered ? 1 : 0)) + "}" : bodyStart;
-    }
-
     /** The same purchase as a new request. */
     Ask anew() {
         Request.Builder fresh = record.clone().clearAttempts();

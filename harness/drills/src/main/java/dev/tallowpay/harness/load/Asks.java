@@ -4,6 +4,7 @@ import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Request;
+import dev.tallowpay.harness.load.http.Ascii;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 final class Asks {
     private final Catalog catalog;
     private final String skuPrefix;
+    private final Ascii text = new Ascii();
 
     Asks(Catalog catalog, int part) {
         this.catalog = catalog;
@@ -18,8 +20,7 @@ final class Asks {
     }
 
     Ask checkout(int shopper, int merchant, int first, int lines, long total) {
-        String body =
-                basket(merchant, first, lines).append(",\"expected_total\":").toString();
+        String body = basket(merchant, first, lines).add(",\"expected_total\":").toString();
         Request.Builder record = record(shopper, merchant).setProduct(first).setLines(lines);
         return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record.setAmount(total));
     }
@@ -38,7 +39,7 @@ final class Asks {
     }
 
     Ask quote(int shopper, int merchant, int first, int lines) {
-        String body = basket(merchant, first, lines).append('}').toString();
+        String body = basket(merchant, first, lines).add('}').toString();
         return ask(
                 Kind.QUOTE,
                 shopper,
@@ -118,17 +119,14 @@ final class Asks {
         return sku.startsWith(skuPrefix) ? Names.number(sku, skuPrefix.length()) : -1;
     }
 
-    private StringBuilder basket(int merchant, int first, int lines) {
-        StringBuilder body = new StringBuilder(64 + 32 * lines);
-        body.append("{\"merchant\":\"").append(Names.id(merchant)).append("\",\"items\":[");
+    private Ascii basket(int merchant, int first, int lines) {
+        text.clear().add("{\"merchant\":\"").add(Names.id(merchant)).add("\",\"items\":[");
         for (int line = 0; line < lines; line++) {
             int product = catalog.product(first, line);
-            body.append(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"")
-                    .append(skuPrefix)
-                    .append(product);
-            body.append("\",\"quantity\":").append(Catalog.quantity(product)).append('}');
+            text.add(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"").add(skuPrefix).decimal(product);
+            text.add("\",\"quantity\":").decimal(Catalog.quantity(product)).add('}');
         }
-        return body.append(']');
+        return text.add(']');
     }
 
     private static Request.Builder record(int shopper, int counterpart) {

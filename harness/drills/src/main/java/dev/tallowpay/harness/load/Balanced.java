@@ -79,6 +79,12 @@ final class Balanced implements Retrying {
     }
 
     @Override
+    public boolean disconnected(long ageNanos, long now) {
+        gateway = UNCHOSEN;
+        return client.disconnected(ageNanos, now);
+    }
+
+    @Override
     public boolean unreachable(long now) {
         if (++passedOver < gateways) {
             gateway = (gateway + 1) % gateways;

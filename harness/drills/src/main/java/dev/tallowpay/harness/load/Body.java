@@ -1,6 +1,5 @@
 package dev.tallowpay.harness.load;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tallowpay.harness.history.Catalog;
@@ -14,8 +13,6 @@ import java.util.List;
 
 /** The members of an answer's JSON that the harness reads. Those that are absent stay empty or zero. */
 final class Body {
-    private static final JsonFactory JSON = new JsonFactory();
-
     /** The total, amount, price, quantity added or balance; or a cart, packed. */
     long amount;
 
@@ -33,17 +30,13 @@ final class Body {
     /** The sum of the hashes of the ids on a page of orders. */
     long ordersDigest;
 
-    Body(byte[] bytes, Ask ask, Asks asks) {
-        try (JsonParser json = JSON.createParser(bytes)) {
-            if (json.nextToken() != JsonToken.START_OBJECT) {
-                throw new IOException("no JSON object");
-            }
-            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-                json.nextToken();
-                member(name, json, ask, asks);
-            }
-        } catch (IOException e) {
-            problem = "unreadable_body";
+    void read(JsonParser json, Ask ask, Asks asks) throws IOException {
+        if (json.nextToken() != JsonToken.START_OBJECT) {
+            throw new IOException("no JSON object");
+        }
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            toValue(json);
+            member(name, json, ask, asks);
         }
     }
 
@@ -90,7 +83,7 @@ final class Body {
     private static Event event(JsonParser json) throws IOException {
         Event.Builder event = Event.newBuilder().setCounterparty(Names.NOBODY);
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            json.nextToken();
+            toValue(json);
             switch (name) {
                 case "sequence" -> event.setSequence(json.getLongValue());
                 case "type" -> event.setKind(cause(json.getText()).ordinal());
@@ -119,7 +112,7 @@ final class Body {
             int product = -1;
             int quantity = 0;
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-                json.nextToken();
+                toValue(json);
                 switch (name) {
                     case "merchant" -> rightMerchant = merchant.equals(json.getText());
                     case "sku" -> product = asks.product(json.getText());
@@ -133,5 +126,11 @@ final class Body {
                     : Catalog.ALIEN_CART;
         }
         return cart;
+    }
+
+    private static void toValue(JsonParser json) throws IOException {
+        if (json.nextToken() == JsonToken.NOT_AVAILABLE) {
+            throw new IOException("the body ends within a member");
+        }
     }
 }

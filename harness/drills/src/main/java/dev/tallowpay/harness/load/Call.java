@@ -3,7 +3,6 @@ package dev.tallowpay.harness.load;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.history.Attempt;
-import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Send.Reason;
 import dev.tallowpay.harness.load.http.Answer;
@@ -26,7 +25,6 @@ final class Call extends Timers.Timer {
     final Population population;
     final Retrying retrying;
     final long plannedAt;
-    final String key;
 
     /** What the attempts amount to so far. An answered read counts as applied. */
     Said result = Said.REFUSED;
@@ -55,9 +53,7 @@ final class Call extends Timers.Timer {
         this.extra = extra;
         this.whenDone = whenDone;
         plannedAt = retrying.dueAt();
-        long id = lane.newRequestId();
-        key = Names.key(id);
-        ask.record().setId(id).setCounted(spell.counted).setPlannedUs(lane.world.micros(plannedAt));
+        ask.record().setId(lane.newRequestId()).setCounted(spell.counted).setPlannedUs(lane.world.micros(plannedAt));
     }
 
     /** Makes the attempt that is due. */
@@ -112,13 +108,14 @@ final class Call extends Timers.Timer {
         release();
     }
 
-    void silent(Send send, Attempt attempt, long now) {
+    /** {@code cutAfterNanos} is how long the attempt had been under way when its connection closed; -1 if it timed out. */
+    void unanswered(Send send, Attempt attempt, long cutAfterNanos, long now) {
         ask.record().addAttempts(attempt);
         if (ask.kind().write()) {
             doubt();
         }
         if (send.reason == Reason.CLIENT) {
-            next(retrying.silent(now));
+            next(cutAfterNanos < 0 ? retrying.silent(now) : retrying.disconnected(cutAfterNanos, now));
         }
         release();
     }

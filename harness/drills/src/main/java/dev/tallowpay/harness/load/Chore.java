@@ -64,8 +64,8 @@ final class Chore extends Timers.Timer implements Exchange {
         lane.timers.set(this, System.nanoTime() + TIMEOUT_NANOS);
         // A new key each time: none of the harness's own writes minds being made twice.
         long id = lane.newRequestId();
-        return lane.request(ask.caller(), ask.method(), ask.path(), ask.body(false), TraceStamp.uncounted(id))
-                .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? Names.key(id) : null)
+        return lane.wording
+                .request(ask, id, false, TraceStamp.uncounted(id))
                 // Each try is a new call, but a close comes unmarked, as from curl: it is promised to everyone.
                 .with(Header.ATTEMPT, ask.path().endsWith("/close") ? null : "1")
                 // It will not keep an appointment, so it must not be given one that a device could use.
@@ -75,7 +75,7 @@ final class Chore extends Timers.Timer implements Exchange {
     @Override
     public void answered(Answer answer, Inbox.Reading reading) {
         cancel();
-        Body body = new Body(answer.body(), ask, lane.asks);
+        Body body = lane.bodies.read(answer, ask);
         if (answer.saysComeBack()) {
             again(answer.status() + " " + body.problem);
         } else if (body.problem.isEmpty() || answer.status() == takenStatus) {

@@ -1,8 +1,5 @@
 package dev.tallowpay.harness.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.tallowpay.gateway.auth.TokenMint;
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.HistoryWriter;
@@ -10,16 +7,10 @@ import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Dialer;
 import dev.tallowpay.harness.load.http.Gateway;
 import dev.tallowpay.harness.load.http.Inbox;
-import dev.tallowpay.harness.load.http.Outgoing;
-import dev.tallowpay.harness.load.http.Outgoing.Header;
-import dev.tallowpay.rpc.Trace;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,10 +34,6 @@ final class Lane {
     /** Over all lanes and gateways. */
     private static final int MAX_CONNECTIONS = 2_048;
 
-    private static final int MAX_REFUSAL_BODIES = 64;
-
-    private static final HexFormat HEX = HexFormat.of();
-
     /** The moment at which the requests of one tick reached the kernel; 0 until they have. */
     static final class Flush {
         long at;
@@ -59,6 +46,8 @@ final class Lane {
     final HistoryWriter history;
     final Trail trail = new Trail(this);
     final Asks asks;
+    final Wording wording;
+    final Bodies bodies;
 
     /** For choices that depend on what the cluster answers, and so cannot be the same in every run. */
     final SplittableRandom random;
@@ -70,9 +59,6 @@ final class Lane {
     private final List<Gateway> gateways;
     private final List<Source> sources = new ArrayList<>();
     private final Map<Population, Crowd> crowds = new HashMap<>();
-    private final Map<String, Body> refusalBodies = new HashMap<>();
-    private final TokenMint mint;
-    private final Instant tokenExpiry = Instant.now().plus(Duration.ofDays(7));
     private final @Nullable LinkMeter link;
 
     private long tickedAt = System.nanoTime();
@@ -86,7 +72,8 @@ final class Lane {
         history = new HistoryWriter(world.settings().part(), index);
         asks = new Asks(world.catalog(), world.part());
         random = seeded(-1);
-        mint = new TokenMint(world.target().tokenKey());
+        wording = new Wording(world.target().tokenKey());
+        bodies = new Bodies(asks);
         nextRequestId = Names.firstRequestId(world.part(), index);
         int maxConnections =
                 Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
@@ -197,14 +184,6 @@ final class Lane {
         return world.lanes() * world.settings().parts();
     }
 
-    /** The bodies of answers that say to come back are a handful of fixed texts, so each is parsed once. */
-    Body refusalBody(byte[] bytes, Ask ask) {
-        if (refusalBodies.size() > MAX_REFUSAL_BODIES) {
-            refusalBodies.clear();
-        }
-        return refusalBodies.computeIfAbsent(new String(bytes, ISO_8859_1), _ -> new Body(bytes, ask, asks));
-    }
-
     long newRequestId() {
         return nextRequestId++;
     }
@@ -223,14 +202,5 @@ final class Lane {
      */
     int homeGateway(double fraction) {
         return Math.min((int) ((index + fraction) * gateways() / world.lanes()), gateways() - 1);
-    }
-
-    /** Each request carries the token of its own caller, signed afresh so that none need be kept. */
-    Outgoing request(int caller, String method, String path, String body, Trace trace) {
-        return new Outgoing(method, path, body)
-                .with(Header.AUTHORIZATION, "Bearer " + mint.mint(Names.subject(caller), tokenExpiry))
-                .with(
-                        Header.TRACEPARENT,
-                        "00-" + HEX.toHexDigits(trace.high()) + HEX.toHexDigits(trace.low()) + "-0000000000000001-00");
     }
 }

@@ -8,6 +8,7 @@ import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.harness.load.Source.Span;
 import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,7 +43,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Lanes lanes;
     private final TrialLoad trials;
     private Played played;
-    private volatile Progress progress = Progress.none();
+    private volatile @Nullable Session running;
     private boolean closed;
 
     /** What the load log says of the run. */
@@ -103,6 +104,7 @@ public final class LoadGenerator implements AutoCloseable {
         long endAt = startAt + workload.duration().toNanos();
         long cpuBefore = loopCpuNanos();
         Session session = new Session(lanes, true, startAt, endAt);
+        running = session;
         long from = System.nanoTime();
         for (int i = 0; i < workload.streams().size(); i++) {
             Arrivals arrivals = workload.streams().get(i).arrivals();
@@ -110,9 +112,9 @@ public final class LoadGenerator implements AutoCloseable {
             session.play(i, arrivals, new Span(startAt, Long.MAX_VALUE, startAt, _ -> 1), 0);
         }
         // One machine cannot see when another's retries have drained, so among several all wait out the patience.
-        watch(session, endAt + (world.settings().parts() > 1 ? longestPatience().toNanos() : 0));
+        watch(endAt + (world.settings().parts() > 1 ? longestPatience().toNanos() : 0));
         while (holdOn.getAsBoolean() || session.sum(spell -> spell.openInSpan) > 0) {
-            watch(session, System.nanoTime() + 1);
+            watch(System.nanoTime() + 1);
         }
         double stoppedS = seconds(System.nanoTime() - startAt);
         session.stop();
@@ -126,10 +128,10 @@ public final class LoadGenerator implements AutoCloseable {
         session.drain();
     }
 
-    private void watch(Session session, long until) throws IOException, InterruptedException {
+    private void watch(long until) throws IOException, InterruptedException {
         do {
             Thread.sleep(Session.POLL_MILLIS);
-            progress = session.progress();
+            lanes.sum(_ -> 0); // Throws if a loop has failed.
         } while (System.nanoTime() < until);
     }
 
@@ -193,9 +195,17 @@ public final class LoadGenerator implements AutoCloseable {
         return nanos / 1e9;
     }
 
-    /** Of the run so far. May be called from any thread. */
+    /** Of the run so far. May be called from any thread but the loops, each of which it asks. */
     public Progress progress() {
-        return progress;
+        Session session = running;
+        try {
+            return session == null ? Progress.none() : session.progress();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Progress.none();
+        }
     }
 
     @Override

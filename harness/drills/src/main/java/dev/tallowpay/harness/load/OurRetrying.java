@@ -50,9 +50,9 @@ final class OurRetrying implements Retrying {
     @Override
     public void addHeaders(Outgoing request, long now) {
         survey = Survey.NONE;
-        request.with(Header.DEADLINE_MS, Long.toString(intention.deadlineMillis(now)))
-                .with(Header.ATTEMPT, Integer.toString(intention.number()))
-                .with(Header.PATIENCE_MS, Long.toString(intention.patienceMillis(now)))
+        request.with(Header.DEADLINE_MS, intention.deadlineMillis(now))
+                .with(Header.ATTEMPT, intention.number())
+                .with(Header.PATIENCE_MS, intention.patienceMillis(now))
                 .with(Header.RETRY_TICKET, intention.ticket());
     }
 
@@ -96,6 +96,14 @@ final class OurRetrying implements Retrying {
     @Override
     public boolean silent(long now) {
         return intention.silent(survey, now, lane.random);
+    }
+
+    /** The client goes by its survey once that has had its time. */
+    @Override
+    public boolean disconnected(long ageNanos, long now) {
+        return ageNanos < Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS
+                ? intention.disconnected(ageNanos, now, lane.random)
+                : silent(now);
     }
 
     @Override

@@ -5,7 +5,7 @@ import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Outgoing;
 
-/** A client's decisions for one request. The three reports return whether another attempt is due. */
+/** A client's decisions for one request. The reports return whether another attempt is due. */
 interface Retrying {
     int gateway();
 
@@ -38,6 +38,11 @@ interface Retrying {
     boolean answered(Outcome outcome, Answer answer, Body body, long now);
 
     boolean silent(long now);
+
+    /** The attempt's stream or connection was closed on it, after it had been under way for so long. */
+    default boolean disconnected(long ageNanos, long now) {
+        return silent(now);
+    }
 
     boolean unreachable(long now);
 }

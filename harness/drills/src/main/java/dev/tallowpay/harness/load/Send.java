@@ -81,7 +81,7 @@ final class Send extends Timers.Timer implements Exchange {
             }
             case UNTIL_TIMEOUT -> {
                 abandon.run();
-                lost();
+                unanswered(true);
             }
             case TO_ARRIVE -> arrive(System.nanoTime());
         }
@@ -110,14 +110,13 @@ final class Send extends Timers.Timer implements Exchange {
             await(Waiting.UNTIL_TIMEOUT, timeoutAt);
         }
         Ask ask = call.ask;
-        Outgoing request = lane.request(
-                        ask.caller(), ask.method(), ask.path(), ask.body(record.getAltered()), trace(budgetMillis))
-                .with(Header.IDEMPOTENCY_KEY, ask.kind().write() ? call.key : null)
-                .with(Header.X_REQUEST_ID, Names.attemptId(call.key, record.getNumber()));
+        long id = ask.record().getId();
+        Outgoing request = lane.wording.request(ask, id, record.getAltered(), trace(budgetMillis));
+        request.header(Header.X_REQUEST_ID).add('k').decimal(id).add('.').decimal(record.getNumber());
         if (reason == Reason.CLIENT) {
             call.retrying.addHeaders(request, leftAt);
         } else {
-            request.with(Header.DEADLINE_MS, Long.toString(budgetMillis));
+            request.with(Header.DEADLINE_MS, budgetMillis);
         }
         return request;
     }
@@ -147,9 +146,13 @@ final class Send extends Timers.Timer implements Exchange {
 
     @Override
     public void lost() {
+        unanswered(false);
+    }
+
+    private void unanswered(boolean timedOut) {
         long now = System.nanoTime();
         ended(now);
-        call.silent(this, record.build(), now);
+        call.unanswered(this, record.build(), timedOut ? -1 : now - leftAt, now);
     }
 
     @Override
@@ -171,9 +174,7 @@ final class Send extends Timers.Timer implements Exchange {
                 .setHintMs(received.retryAfterS() > 0 ? received.retryAfterMs() : 0)
                 .setBooked(received.ticket() != null)
                 .setReplayed(received.replayed());
-        Body body = received.saysComeBack()
-                ? lane.refusalBody(received.body(), call.ask)
-                : new Body(received.body(), call.ask, lane.asks);
+        Body body = lane.bodies.read(received, call.ask);
         record.setProblem(body.problem);
         if (!received.saysComeBack()) {
             note(body, received.body());
@@ -190,7 +191,8 @@ final class Send extends Timers.Timer implements Exchange {
         if (kind.write()) {
             CRC32C hash = new CRC32C();
             hash.update(bytes);
-            record.setBodyHash((int) hash.getValue()).setDecidedBy(Names.attemptNumber(call.key, body.requestId));
+            record.setBodyHash((int) hash.getValue())
+                    .setDecidedBy(Names.attemptNumber(call.ask.record().getId(), body.requestId));
         }
         for (Event event : body.events) {
             record.addSequences(event.getSequence());

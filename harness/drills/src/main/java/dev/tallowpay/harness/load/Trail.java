@@ -86,8 +86,7 @@ final class Trail {
                     .setClosing(close)
                     .setAskedUs(lane.world.micros(System.nanoTime()));
             Consumer<Body> answered = body -> {
-                record(state.setState(body.state)
-                        .setDecidedBy(Names.attemptNumber(Names.key(write.id()), body.requestId)));
+                record(state.setState(body.state).setDecidedBy(Names.attemptNumber(write.id(), body.requestId)));
                 batch.done();
             };
             new Chore(batch, lane.asks.key(write, close), answered, () -> record(state)).fire();

@@ -122,7 +122,12 @@ public final class ScenarioReader {
     /** The requests of a named mix, or of a scenario, for measuring capacity. */
     public static Workload mix(String mixOrScenario) throws IOException {
         YamlValue document = List.of("checkout", "retail").contains(mixOrScenario)
-                ? Yaml.parse("--mix", "streams: {%s: {mix: %<s, rate: 100%%}}".formatted(mixOrScenario))
+                ? Yaml.parse("--mix", """
+                        # Too many shoppers and products for any cache.
+                        market: {merchants: 50_000, products_per_merchant: 20}
+                        populations: {shoppers: {devices: 2_000_000}}
+                        streams: {%s: {mix: %<s, rate: 100%%}}
+                        """.formatted(mixOrScenario))
                 : document(mixOrScenario);
         return new WorkloadReader(Rates.nominal()).read(sections(document), 1, FULL_TAIL);
     }

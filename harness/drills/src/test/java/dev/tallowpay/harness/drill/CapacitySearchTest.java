@@ -54,6 +54,18 @@ class CapacitySearchTest {
         assertThat(best.orElseThrow().offeredPerS()).isBetween(0.8 * 60_000, 60_000.0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, 8, 12, 16})
+    void aSpellInWhichEveryAnswerIsSlowCostsTimeAndNotTheResult(int from) throws Exception {
+        int[] trials = {0};
+        Optional<Trial> best = find((rate, _, _) -> {
+            boolean spell = ++trials[0] > from && trials[0] <= from + 10;
+            return new Trial(rate, rate, rate <= 150_000 ? 1 : 0.5, 2, spell ? 90 : 10, false);
+        });
+
+        assertThat(best.orElseThrow().offeredPerS()).isBetween(0.94 * 150_000, 150_000.0);
+    }
+
     @Test
     void slowShortTrialsDoNotCapTheSearch() throws Exception {
         Optional<Trial> best = find((rate, length, _) -> new Trial(

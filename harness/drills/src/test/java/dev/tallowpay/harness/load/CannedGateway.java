@@ -66,7 +66,10 @@ final class CannedGateway implements AutoCloseable {
             int stream = frames.readInt();
             frames.skipNBytes(lengthAndType >>> 8);
             if ((byte) lengthAndType == Http2FrameTypes.DATA) {
-                out.writeMedium(fields.readableBytes()).writeByte(Http2FrameTypes.HEADERS).writeByte(Http2Flags.END_HEADERS).writeInt(stream);
+                out.writeMedium(fields.readableBytes())
+                        .writeByte(Http2FrameTypes.HEADERS)
+                        .writeByte(Http2Flags.END_HEADERS)
+                        .writeInt(stream);
                 out.writeBytes(fields, 0, fields.readableBytes());
                 Frames.data(out, stream, body, 0, body.length);
             }

@@ -62,7 +62,7 @@ class FeedReaderTest {
                 String json = after > EVENTS
                         ? "{\"code\":\"invalid_field\"}"
                         : page(after, Math.min(EVENTS, endOfPageAfter.applyAsLong(after)));
-                answers.add(() -> then.accept(new Body(json.getBytes(UTF_8), asks.balance(0), asks)));
+                answers.add(() -> then.accept(new Bodies(asks).read(json.getBytes(UTF_8), asks.balance(0))));
             }
 
             @Override

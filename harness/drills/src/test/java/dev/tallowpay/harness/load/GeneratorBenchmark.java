@@ -1,8 +1,8 @@
 package dev.tallowpay.harness.load;
 
 import com.sun.management.ThreadMXBean;
-import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.harness.history.Part;
 import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -21,7 +21,11 @@ public final class GeneratorBenchmark {
 
     private record Sample(long attempts, long loopNanos, long allNanos, long bytes) {
         static Sample of(LoadGenerator generator) {
-            long process = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+            long process = ProcessHandle.current()
+                    .info()
+                    .totalCpuDuration()
+                    .orElseThrow()
+                    .toNanos();
             return new Sample(
                     generator.progress().attempts(),
                     sum("load", THREADS::getThreadCpuTime),
@@ -33,12 +37,14 @@ public final class GeneratorBenchmark {
     private GeneratorBenchmark() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        Stream stream = Stream.steady("checkouts", Population.ours("shoppers", 2_000_000), Integer.parseInt(arguments[1]), Mix.CHECKOUT);
+        Stream stream = Stream.steady(
+                "checkouts", Population.ours("shoppers", 2_000_000), Integer.parseInt(arguments[1]), Mix.CHECKOUT);
         var workload = new Workload(1, MEASURED.plusMillis(300), new Market(50_000, 20, 0, 0, 0), List.of(stream));
         Path folder = Files.createTempDirectory("generator");
         var settings = new LoadGenerator.Settings(new Part(folder, 0), 1, HarnessClock.anchor(0), null, _ -> {});
         try (CannedGateway gateway = arguments[0].equals("pay") ? paying() : refusing();
-                var generator = LoadGenerator.open(new Target(List.of(gateway.url()), new byte[32], 0, null, false), workload, settings)) {
+                var generator = LoadGenerator.open(
+                        new Target(List.of(gateway.url()), new byte[32], 0, null, false), workload, settings)) {
             generator.reserveMemory();
             Thread.ofPlatform().start(() -> report(arguments[0], generator));
             generator.run(Instant.now().plus(WARM_UP), () -> false);
@@ -75,13 +81,27 @@ public final class GeneratorBenchmark {
 
     private static CannedGateway paying() throws IOException {
         return new CannedGateway(
-                "{\"order_id\":\"0123456789abcdef0123456789abcdef\",\"total\":2598,\"request_id\":\"k1z141z4.1\"}",
-                ":status", "201", "content-type", "application/json", "outcome", "applied", "x-request-id", "k1z141z4.1");
+                "{\"order_id\":\"0123456789abcdef0123456789abcdef\",\"total\":2598,\"request_id\":\"k4294967296.1\"}",
+                ":status",
+                "201",
+                "content-type",
+                "application/json",
+                "outcome",
+                "applied",
+                "x-request-id",
+                "k4294967296.1");
     }
 
     private static CannedGateway refusing() throws IOException {
         return new CannedGateway(
                 "{\"status\":429,\"code\":\"overloaded\",\"detail\":\"this attempt did nothing; send the same request after Retry-After\"}",
-                ":status", "429", "outcome", "refused", "retry-after", "1", "retry-after-ms", "1000");
+                ":status",
+                "429",
+                "outcome",
+                "refused",
+                "retry-after",
+                "1",
+                "retry-after-ms",
+                "1000");
     }
 }

@@ -57,7 +57,17 @@ class SeveralMachinesTest extends DrillFixture {
                 .gather(Gatherers.mapConcurrent(
                         2,
                         host -> Shell.tallowpay(
-                                "capacity", "--hold", 1, "--dir", dir, "--host", host, "--out", folder.resolve(host))))
+                                "capacity",
+                                "--mix",
+                                "steady",
+                                "--hold",
+                                1,
+                                "--dir",
+                                dir,
+                                "--host",
+                                host,
+                                "--out",
+                                folder.resolve(host))))
                 .toList()
                 .forEach(result -> assertThat(result.err()).contains("2,000/s for", "all machines have audited"));
 

@@ -1,9 +1,6 @@
 package dev.tallowpay.harness.load.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.tallowpay.harness.load.http.Dialer.Address;
-import dev.tallowpay.harness.load.http.Outgoing.Header;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -72,14 +69,11 @@ final class Http1Pool {
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(outgoing.method),
                 outgoing.path,
-                Unpooled.wrappedBuffer(outgoing.body.getBytes(ISO_8859_1)));
+                Unpooled.copiedBuffer(outgoing.body.array(), 0, outgoing.body.length()));
         request.headers().add(HttpHeaderNames.HOST, address.url().getRawAuthority());
         HttpUtil.setContentLength(request, outgoing.body.length());
-        for (Header header : Header.ALL) {
-            String value = outgoing.headers[header.ordinal()];
-            if (value != null) {
-                request.headers().add(header.wireName, value);
-            }
+        for (int i = 0; i < outgoing.headers; i++) {
+            request.headers().add(outgoing.name(i).wireName, outgoing.values.text(outgoing.start(i), outgoing.end(i)));
         }
         return request;
     }

@@ -1,7 +1,5 @@
 package dev.tallowpay.harness.load.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
 import io.netty.buffer.ByteBuf;
@@ -31,6 +29,11 @@ final class Http2Frames {
 
     private static final int INDEXED = 0x80;
     private static final int ADD_TO_TABLE = 0x40;
+    private static final int NAME_PREFIX = 0x0f;
+    private static final int LENGTH_PREFIX = 0x7f;
+
+    /** Each write to a {@link ByteBuf} is checked at length, so a request is put together here first. */
+    private final Ascii frames = new Ascii();
 
     private final int scheme;
     private final String authority;
@@ -52,57 +55,64 @@ final class Http2Frames {
     }
 
     void request(ByteBuf out, int stream, Outgoing request) {
+        int bodyBytes = request.body.length();
+        frames.clear();
+        head(0, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS | (bodyBytes == 0 ? Http2Flags.END_STREAM : 0), stream);
+        field(METHOD, request.method);
+        frames.add(INDEXED | scheme);
+        field(AUTHORITY, authority);
+        field(PATH, request.path);
+        for (int i = 0; i < request.headers; i++) {
+            name(request.name(i));
+            integer(LENGTH_PREFIX, request.end(i) - request.start(i));
+            frames.add(request.values.array(), request.start(i), request.end(i));
+        }
+        int blockBytes = frames.length() - Http2CodecUtil.FRAME_HEADER_LENGTH;
+        // No body that the generator sends needs a second frame.
+        if (bodyBytes > 0) {
+            head(bodyBytes, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
+            frames.add(request.body.array(), 0, bodyBytes);
+        }
         int start = out.writerIndex();
-        int flags = Http2Flags.END_HEADERS | (request.body.isEmpty() ? Http2Flags.END_STREAM : 0);
-        out.writeMedium(0).writeByte(Http2FrameTypes.HEADERS).writeByte(flags).writeInt(stream);
-        field(out, METHOD, request.method);
-        out.writeByte(INDEXED | scheme);
-        field(out, AUTHORITY, authority);
-        field(out, PATH, request.path);
-        for (Header header : Header.ALL) {
-            String value = request.headers[header.ordinal()];
-            if (value != null) {
-                field(out, header, value);
-            }
-        }
-        out.setMedium(start, out.writerIndex() - start - Http2CodecUtil.FRAME_HEADER_LENGTH);
-        if (!request.body.isEmpty()) {
-            Frames.data(out, stream, request.body.getBytes(ISO_8859_1), 0, request.body.length());
-        }
+        out.writeBytes(frames.array(), 0, frames.length()).setMedium(start, blockBytes);
+    }
+
+    private void head(int length, byte type, int flags, int stream) {
+        frames.add(length >>> 16).add(length >>> 8).add(length).add(type).add(flags);
+        frames.add(stream >>> 24).add(stream >>> 16).add(stream >>> 8).add(stream);
     }
 
     /** One entry for each name fits the default table several times over, so none is ever evicted. */
-    private void field(ByteBuf out, Header header, String value) {
+    private void name(Header header) {
         if (addedAs[header.ordinal()] == 0) {
             addedAs[header.ordinal()] = ++added;
-            out.writeByte(ADD_TO_TABLE);
-            text(out, header.wireName);
-            text(out, value);
+            frames.add(ADD_TO_TABLE);
+            text(header.wireName);
         } else {
-            field(out, STATIC_ENTRIES + 1 + added - addedAs[header.ordinal()], value);
+            integer(NAME_PREFIX, STATIC_ENTRIES + 1 + added - addedAs[header.ordinal()]);
         }
     }
 
-    private static void field(ByteBuf out, int nameIndex, String value) {
-        integer(out, 0x0f, nameIndex);
-        text(out, value);
+    private void field(int nameIndex, String value) {
+        integer(NAME_PREFIX, nameIndex);
+        text(value);
     }
 
-    private static void text(ByteBuf out, String text) {
-        integer(out, 0x7f, text.length());
-        out.writeBytes(text.getBytes(ISO_8859_1));
+    private void text(String text) {
+        integer(LENGTH_PREFIX, text.length());
+        frames.add(text);
     }
 
-    private static void integer(ByteBuf out, int prefixMask, int value) {
+    private void integer(int prefixMask, int value) {
         if (value < prefixMask) {
-            out.writeByte(value);
+            frames.add(value);
             return;
         }
-        out.writeByte(prefixMask);
+        frames.add(prefixMask);
         int rest = value - prefixMask;
         for (; rest >= 0x80; rest >>>= 7) {
-            out.writeByte((rest & 0x7f) | 0x80);
+            frames.add((rest & 0x7f) | 0x80);
         }
-        out.writeByte(rest);
+        frames.add(rest);
     }
 }

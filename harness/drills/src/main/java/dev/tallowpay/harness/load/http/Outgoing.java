@@ -3,7 +3,7 @@ package dev.tallowpay.harness.load.http;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** A request, ready to be written in either version of HTTP. All of it is ASCII. */
+/** A request, ready to be written in either version of HTTP. All of it is ASCII. An event loop has one, and fills it anew for each request. */
 public final class Outgoing {
     /** The headers that devices send. */
     public enum Header {
@@ -21,19 +21,56 @@ public final class Outgoing {
         final String wireName = name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    final String method;
-    final String path;
-    final String body;
-    final @Nullable String[] headers = new String[Header.ALL.length];
+    final Ascii body = new Ascii();
 
-    public Outgoing(String method, String path, String body) {
-        this.method = method;
-        this.path = path;
-        this.body = body;
+    /** The headers' values, end to end. */
+    final Ascii values = new Ascii();
+
+    String method = "";
+    String path = "";
+    int headers;
+
+    private final int[] names = new int[Header.ALL.length];
+    private final int[] starts = new int[Header.ALL.length];
+
+    /** Forgets the last request. Returns where to write the body. */
+    public Ascii begin(String newMethod, String newPath) {
+        method = newMethod;
+        path = newPath;
+        headers = 0;
+        values.clear();
+        return body.clear();
     }
 
+    /** Returns where to write the header's value, until the next is begun. */
+    public Ascii header(Header header) {
+        names[headers] = header.ordinal();
+        starts[headers++] = values.length();
+        return values;
+    }
+
+    /** Null leaves the header out. */
     public Outgoing with(Header header, @Nullable String value) {
-        headers[header.ordinal()] = value;
+        if (value != null) {
+            header(header).add(value);
+        }
         return this;
+    }
+
+    public Outgoing with(Header header, long value) {
+        header(header).decimal(value);
+        return this;
+    }
+
+    Header name(int index) {
+        return Header.ALL[names[index]];
+    }
+
+    int start(int index) {
+        return starts[index];
+    }
+
+    int end(int index) {
+        return index + 1 < headers ? starts[index + 1] : values.length();
     }
 }

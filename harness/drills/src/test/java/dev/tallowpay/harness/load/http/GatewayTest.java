@@ -98,7 +98,9 @@ class GatewayTest {
         @Override
         public Outgoing depart(int port, Runnable abandon) {
             leftFrom.add(port);
-            return new Outgoing("POST", "/", BODY);
+            Outgoing request = new Outgoing();
+            request.begin("POST", "/").add(BODY);
+            return request;
         }
 
         @Override

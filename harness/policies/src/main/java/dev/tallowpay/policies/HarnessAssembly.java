@@ -16,6 +16,8 @@ import dev.tallowpay.policies.rivals.NaivePolicy;
 import dev.tallowpay.policies.rivals.NetflixPolicy;
 import dev.tallowpay.policies.rivals.OpenEdge;
 import dev.tallowpay.policies.rivals.Resilience4jPolicy;
+import dev.tallowpay.policies.rivals.RetryBudgetPolicy;
+import dev.tallowpay.policies.rivals.WaitingPolicy;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Policy;
@@ -42,6 +44,8 @@ final class HarnessAssembly implements Assembly {
             case NETFLIX, NETFLIX_SPREAD -> NetflixPolicy.aimd();
             case NETFLIX_GRADIENT -> NetflixPolicy.gradient();
             case NETFLIX_DEFAULTS -> NetflixPolicy.defaults();
+            case WAITING -> new WaitingPolicy();
+            case RETRY_BUDGET -> new RetryBudgetPolicy();
             case BROKEN_NO_KEY_CHECK -> new NoKeyCheck();
             case BROKEN_INNER_RETRY -> new InnerRetry();
             case BROKEN_RELATIVE_DEADLINES -> new RelativeDeadlines();

@@ -22,7 +22,7 @@ public record HarnessSettings(PolicyName policy, HarnessClock clock, Path record
                 option("clock-offset", clock.offsetNanos()),
                 option("machine", clock.machine()),
                 option("records", recordDir.toAbsolutePath())));
-        if (policy == PolicyName.NAIVE) {
+        if (policy == PolicyName.NAIVE || policy == PolicyName.WAITING) {
             // Heaps are sized for the product's short queues. A collapse should not be a mere lack of memory.
             options.add("-Xmx2g");
         }

@@ -15,6 +15,9 @@ public enum PolicyName {
     NETFLIX_GRADIENT("concurrency-limits with Gradient2, deadlines, device retries under a gRPC-style throttle"),
     NETFLIX_SPREAD("As netflix, but a device retries at a random moment within its whole patience"),
     NETFLIX_DEFAULTS("concurrency-limits as it comes (Vegas), deadlines, the retry settings of gRPC's example"),
+    WAITING("As netflix-spread, but a call waits for room or a peer until its deadline, earliest deadline first"),
+    RETRY_BUDGET("As netflix-spread, but gateways retry too, and keep all retries within a Finagle-style budget"),
+
     BROKEN_ACK_BEFORE_SYNC("The product, but replicas acknowledge before they sync"),
     BROKEN_NO_KEY_CHECK("The product, but the store forgets idempotency keys"),
     BROKEN_TIMEOUT_REFUSED("The product, but a timeout is answered as refused"),
@@ -39,7 +42,7 @@ public enum PolicyName {
 
     /** The product and the best setting of each rival: what {@code compare} runs unless told otherwise. */
     public static List<PolicyName> compared() {
-        return List.of(COORDINATED, NAIVE, RESILIENCE4J, NETFLIX);
+        return List.of(COORDINATED, NAIVE, RESILIENCE4J, NETFLIX, NETFLIX_SPREAD, WAITING, RETRY_BUDGET);
     }
 
     public String label() {

@@ -1,6 +1,7 @@
 package dev.tallowpay.cli;
 
 import dev.tallowpay.harness.drill.DrillOptions;
+import dev.tallowpay.harness.drill.RivalCaches;
 import dev.tallowpay.harness.report.TerminalTable;
 import dev.tallowpay.harness.rivals.Comparison;
 import dev.tallowpay.policies.PolicyName;
@@ -21,7 +22,7 @@ final class CompareCommand implements Callable<Integer> {
             names = "--policies",
             paramLabel = "P",
             split = ",",
-            description = "Which to run. Default: coordinated,naive,resilience4j,netflix.")
+            description = "Which to run. Default: coordinated and the best setting of each rival.")
     private List<String> labels = new ArrayList<>();
 
     @Override
@@ -30,6 +31,7 @@ final class CompareCommand implements Callable<Integer> {
                 ? PolicyName.compared()
                 : labels.stream().map(RunOptions::policy).distinct().toList();
         DrillOptions shared = scenario.drill(PolicyName.COORDINATED, null);
+        RivalCaches.train(policies, System.err::println);
         Comparison comparison = Comparison.run(shared, policies, System.err::println);
         System.out.println();
         System.out.println(TerminalTable.of(comparison.runs()));

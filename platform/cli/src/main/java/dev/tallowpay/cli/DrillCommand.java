@@ -4,9 +4,11 @@ import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.drill.Drill;
 import dev.tallowpay.harness.drill.DrillOptions;
 import dev.tallowpay.harness.drill.Reports;
+import dev.tallowpay.harness.drill.RivalCaches;
 import dev.tallowpay.harness.report.Summary;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -38,6 +40,7 @@ final class DrillCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         DrillOptions.Machine machine = several == null ? null : several.machine(several.startAt);
         DrillOptions options = scenario.drill(RunOptions.policy(policy), machine);
+        RivalCaches.train(List.of(options.policy()), System.err::println);
         if (machine != null) {
             Drill.record(options, System.err::println);
             System.out.println(MachineOptions.recordedIn(options.out()));

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** The command line of a node's JVM. journal/jvm-footprint.md has the measurements behind the flags. */
 final class JvmCommand {
     /** Set by the launcher script to the folder of AOT caches, which may not have been made. */
-    private static final String AOT_CACHE_PROPERTY = "tallowpay.aot.cache";
+    static final String AOT_CACHE_PROPERTY = "tallowpay.aot.cache";
 
     private static final List<String> FLAGS = List.of(
             // One loop does the work, so a parallel or concurrent collector would only add threads and barriers.
@@ -71,7 +71,7 @@ final class JvmCommand {
             return List.of();
         }
         return List.of(
-                "-XX:AOTCache=" + cache,
+                Training.flagFor(Path.of(caches), tier),
                 // Mapped where it was made to lie, the cache's pages stay clean and the tier's nodes share them.
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:ArchiveRelocationMode=0",

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -48,23 +49,45 @@ public final class Training {
     private static final List<String> SUPPORTING = List.of("-XX:TieredStopAtLevel=1");
 
     private final Path caches;
+    private final String mainClass;
+    private final List<String> jvmFlags;
     private final Cluster cluster;
     private final Set<String> recorders = ConcurrentHashMap.newKeySet();
 
-    private Training(Path dir, Path caches) {
+    private Training(Path dir, Path caches, String mainClass, List<String> jvmFlags) {
+        this.mainClass = mainClass;
+        this.jvmFlags = jvmFlags;
         this.caches = caches;
         this.cluster = Cluster.init(dir, topology()).launching(this::launch);
     }
 
-    /** Takes the path of the folder of caches to make. */
+    /** Takes the path of the folder of caches to make; for nodes other than the product's, also their main class and flags. */
     public static void main(String[] args) throws IOException, InterruptedException {
         Path draft = Path.of(args[0] + ".draft");
         Folders.delete(draft);
         Path dir = Files.createTempDirectory("tallowpay-training");
-        Training training = new Training(dir, Files.createDirectories(draft));
+        String mainClass = args.length > 1 ? args[1] : Main.class.getName();
+        Training training = new Training(
+                dir,
+                Files.createDirectories(draft),
+                mainClass,
+                Stream.of(args).skip(2).toList());
         Runtime.getRuntime().addShutdownHook(new Thread(training::cleanUp));
         training.run();
         Files.move(draft, Path.of(args[0]), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** The folder of the product's caches, if it has been made. */
+    public static Optional<Path> productCaches() {
+        String folder = System.getProperty(JvmCommand.AOT_CACHE_PROPERTY, "");
+        return folder.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Path.of(folder)).filter(Files::isDirectory);
+    }
+
+    /** The flag that starts a node from the given folder of caches. */
+    public static String flagFor(Path caches, Tier tier) {
+        return "-XX:AOTCache=" + JvmCommand.aotCache(caches, tier);
     }
 
     /** Every node has a neighbour and the shard another to settle with. A spare stays down once it is killed. */
@@ -81,7 +104,8 @@ public final class Training {
                 ? Stream.concat(RECORDING.stream(), Stream.of("-XX:AOTCacheOutput=" + cacheOf(slot)))
                         .toList()
                 : SUPPORTING;
-        return new Launch(Main.class.getName(), flags, Map.of(), List.of(), false);
+        return new Launch(
+                mainClass, Stream.concat(flags.stream(), jvmFlags.stream()).toList(), Map.of(), List.of(), false);
     }
 
     private void run() throws IOException, InterruptedException {

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A throwaway cluster whose nodes record their work. Closing it keeps their logs and deletes their data. */
 final class Stage implements AutoCloseable {
@@ -61,7 +62,8 @@ final class Stage implements AutoCloseable {
                 cluster,
                 node -> new Launch(
                         HarnessSettings.MAIN_CLASS,
-                        flags,
+                        Stream.concat(flags.stream(), RivalCaches.flags(policy, node.tier()).stream())
+                                .toList(),
                         environments.getOrDefault(node.name(), Map.of()),
                         prefix,
                         !crowded));

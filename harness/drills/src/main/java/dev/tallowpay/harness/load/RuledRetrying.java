@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tallowpay.client.Outcome;
@@ -21,6 +22,7 @@ final class RuledRetrying implements Retrying {
     private final RetryRule rule;
     private final boolean sendsDeadline;
     private final boolean marksRetries;
+    private final boolean heedsPatience;
     private final long giveUpAt;
     private int gateway;
     private int attempts = 1;
@@ -28,18 +30,25 @@ final class RuledRetrying implements Retrying {
     private long dueAt;
 
     RuledRetrying(Lane lane, Caller caller, long now, RetryRule rule) {
-        this(lane, caller, now, rule, true, true);
+        this(lane, caller, now, rule, true, true, true);
     }
 
     RuledRetrying(Lane lane, Caller caller, long now, Client.Foreign client) {
-        this(lane, caller, now, schedule(client), client.sendsDeadline(), client.marksRetries());
+        this(lane, caller, now, schedule(client), client.sendsDeadline(), client.marksRetries(), false);
     }
 
     private RuledRetrying(
-            Lane lane, Caller caller, long now, RetryRule rule, boolean sendsDeadline, boolean marksRetries) {
+            Lane lane,
+            Caller caller,
+            long now,
+            RetryRule rule,
+            boolean sendsDeadline,
+            boolean marksRetries,
+            boolean heedsPatience) {
         this.lane = lane;
         this.rule = rule;
         this.sendsDeadline = sendsDeadline;
+        this.heedsPatience = heedsPatience;
         this.marksRetries = marksRetries;
         population = caller.population();
         device = caller.device();
@@ -80,12 +89,13 @@ final class RuledRetrying implements Retrying {
 
     @Override
     public long budgetMillis(long now) {
-        return sendsDeadline ? population.deadline().toMillis() : DEFAULT_BUDGET_MILLIS;
+        return sendsDeadline ? NANOSECONDS.toMillis(timeoutNanos(now)) : DEFAULT_BUDGET_MILLIS;
     }
 
     @Override
     public long timeoutNanos(long now) {
-        return population.deadline().toNanos();
+        long deadline = population.deadline().toNanos();
+        return heedsPatience ? Math.min(deadline, Math.max(MILLISECONDS.toNanos(1), giveUpAt - now)) : deadline;
     }
 
     @Override

@@ -28,7 +28,7 @@ public final class RivalDevices {
                 devices -> new GrpcRetry(devices, 4, Duration.ofMillis(100), Duration.ofSeconds(1));
             case NETFLIX, NETFLIX_GRADIENT ->
                 devices -> new GrpcRetry(devices, TUNED_TRIES, TUNED_FIRST_WAIT, Duration.ofSeconds(30));
-            case NETFLIX_SPREAD -> devices -> spread();
+            case NETFLIX_SPREAD, WAITING, RETRY_BUDGET -> devices -> spread();
             default -> null;
         };
     }

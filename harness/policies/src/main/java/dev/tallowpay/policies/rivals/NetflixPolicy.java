@@ -54,12 +54,16 @@ public final class NetflixPolicy extends RivalPolicy {
                 .build());
     }
 
-    @Override
-    Service guard(Node node, Flow flow, Service wire) {
-        SimpleLimiter<Call> limiter = SimpleLimiter.newBuilder()
+    SimpleLimiter<Call> limiter(Node node) {
+        return SimpleLimiter.newBuilder()
                 .limit(algorithm.get())
                 .nanoClock(node.loop()::nanos)
                 .build();
+    }
+
+    @Override
+    Service guard(Node node, Flow flow, Service wire) {
+        SimpleLimiter<Call> limiter = limiter(node);
         showLimit(node, flow, limiter::getLimit);
         return (call, done) -> {
             Limiter.Listener permit = limiter.acquire(call).orElse(null);
@@ -68,13 +72,17 @@ public final class NetflixPolicy extends RivalPolicy {
                 return;
             }
             wire.call(call, reply -> {
-                if (reply instanceof Reply.Answer) {
-                    permit.onSuccess();
-                } else {
-                    permit.onDropped();
-                }
+                release(permit, reply);
                 done.accept(reply);
             });
         };
+    }
+
+    static void release(Limiter.Listener permit, Reply reply) {
+        if (reply instanceof Reply.Answer) {
+            permit.onSuccess();
+        } else {
+            permit.onDropped();
+        }
     }
 }

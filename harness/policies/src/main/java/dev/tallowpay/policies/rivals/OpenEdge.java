@@ -26,7 +26,10 @@ public final class OpenEdge implements Edge {
         CallContext context =
                 CallContext.of(attempt.head().flow(), attempt.head().deadline(), attempt.trace());
         pricing.call(
-                new Call(context, attempt.head().shard(), attempt.request().toByteArray()),
+                new Call(
+                        attempt.head().number() > 1 ? context.asRetry() : context,
+                        attempt.head().shard(),
+                        attempt.request().toByteArray()),
                 reply -> done.accept(new Verdict(reply, HINT_NANOS, null)));
     }
 }

@@ -31,12 +31,6 @@ public abstract class RivalPolicy implements Policy {
         return flow.live() ? guard(node, flow, wire) : wire;
     }
 
-    /** An ordinary client does not know that a connected peer has gone quiet. */
-    @Override
-    public final boolean heedsSilence() {
-        return false;
-    }
-
     /** Adds a route's limit to the metric under which the product shows its own. */
     final void showLimit(Node node, Flow flow, IntSupplier limit) {
         if (limits.isEmpty()) {

@@ -99,6 +99,57 @@ class RivalPoliciesTest {
         assertThat(sent.getFirst().context().deadline()).isEqualTo(Deadline.after(Duration.ofSeconds(2), loop));
     }
 
+    @Test
+    void waitingHoldsWhatIsOverTheLimitAndServesTheEarliestDeadlineFirst() {
+        Service route = route(new WaitingPolicy(), Tier.GATEWAY, wire);
+        for (int i = 0; i < 600; i++) {
+            route.call(callWith(Duration.ofSeconds(30)), replies::add);
+        }
+        Call hurried = callWith(Duration.ofSeconds(2));
+        route.call(hurried, replies::add);
+        assertThat(replies).isEmpty();
+        assertThat(sent).hasSize(500);
+
+        waiting.getFirst().accept(ANSWER);
+        assertThat(sent.get(500)).isSameAs(hurried);
+    }
+
+    @Test
+    void waitingOutlastsAnAbsentPeerButNotItsDeadline() {
+        long backAt = loop.nanos() + Duration.ofSeconds(4).toNanos();
+        Service route = route(
+                new WaitingPolicy(), Tier.PRICING, (_, done) -> done.accept(loop.nanos() < backAt ? REFUSED : ANSWER));
+        route.call(callWith(Duration.ofSeconds(30)), replies::add);
+        route.call(callWith(Duration.ofSeconds(2)), replies::add);
+
+        time.pass(Duration.ofSeconds(2));
+        assertThat(replies).containsExactly(new Reply.Unknown(Cause.EXPIRED));
+        time.pass(Duration.ofMillis(2_100));
+        assertThat(replies).endsWith(ANSWER);
+    }
+
+    @Test
+    void aRetryBudgetIsSharedByTheGatewayAndDevicesAndIsNotSavedUp() {
+        Service route = route(new RetryBudgetPolicy(), Tier.GATEWAY, (call, done) -> {
+            sent.add(call);
+            done.accept(REFUSED);
+        });
+        for (int millis = 0; millis < 5_000; millis++) {
+            Call first = callWith(Duration.ofSeconds(2));
+            route.call(first, replies::add);
+            route.call(new Call(first.context().asRetry(), 0, first.body()), replies::add);
+            time.pass(Duration.ofMillis(1));
+        }
+        time.pass(Duration.ofSeconds(1));
+
+        assertThat(sent).hasSizeBetween(5_800, 6_000);
+        assertThat(replies).hasSize(10_000).contains(new Reply.Refused(Cause.RETRY_BUDGET));
+    }
+
+    private Call callWith(Duration budget) {
+        return new Call(CallContext.of(Flow.PAYMENT, Deadline.after(budget, loop), Trace.NONE), 0, new byte[0]);
+    }
+
     private static Consumer<Reply> firstReplyTo(Consumer<Reply> done) {
         AtomicBoolean ended = new AtomicBoolean();
         return reply -> {
@@ -114,8 +165,7 @@ class RivalPoliciesTest {
 
     private void call(Service route, int times) {
         for (int i = 0; i < times; i++) {
-            CallContext context = CallContext.of(Flow.PAYMENT, Deadline.after(Duration.ofSeconds(2), loop), Trace.NONE);
-            route.call(new Call(context, 0, new byte[0]), replies::add);
+            route.call(callWith(Duration.ofSeconds(2)), replies::add);
         }
     }
 }

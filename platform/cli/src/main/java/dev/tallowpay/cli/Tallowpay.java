@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             CheckCommand.class,
             CapacityCommand.class,
             MatrixCommand.class,
+            ResultsCommand.class,
         })
 public final class Tallowpay {
     private Tallowpay() {}

@@ -98,6 +98,8 @@ public final class Checker {
                 run.drill().policy(),
                 run.load().seed(),
                 run.drill().replay(),
+                run.drills().stream().map(DrillLog::hardware).toList(),
+                run.load().streams().stream().map(LoadLog.StreamInfo::name).toList(),
                 run.load().devices(),
                 (long) run.sum(LoadLog::connections),
                 run.drill().nodes(),

@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.check;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tallowpay.harness.history.Hardware;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public record Report(
         String policy,
         long seed,
         String replay,
+        List<Hardware> machines,
+        List<String> streams,
         long devices,
         long connections,
         Map<String, Integer> nodes,

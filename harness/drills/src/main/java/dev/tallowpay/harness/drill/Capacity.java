@@ -6,6 +6,7 @@ import dev.tallowpay.harness.check.Checker;
 import dev.tallowpay.harness.check.Report;
 import dev.tallowpay.harness.faults.CoreSplit;
 import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.Hardware;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.load.Arrivals;
 import dev.tallowpay.harness.load.LoadGenerator;
@@ -28,9 +29,6 @@ import java.util.function.Consumer;
 public final class Capacity {
     private static final Duration QUICK_CONFIRMATION = Duration.ofSeconds(4);
 
-    /** Several machines' histories are judged later, by {@code check}, which writes {@code report.json}. */
-    private static final String JOINT_JSON = "capacity.json";
-
     private Capacity() {}
 
     /** Measures, audits the store, checks the history, and writes {@code report.json}. */
@@ -51,7 +49,7 @@ public final class Capacity {
             throws IOException, InterruptedException {
         Drill.clear(out);
         Measurement found = search(Placing.among(machine, out), workload, confirmation, true, notes);
-        Json.write(out.resolve(JOINT_JSON), found);
+        Json.write(out.resolve(Reports.JOINT_CAPACITY), found);
         return found;
     }
 
@@ -99,7 +97,7 @@ public final class Capacity {
         }
     }
 
-    private static DrillLog log(Stage stage) {
+    private static DrillLog log(Stage stage) throws IOException {
         return new DrillLog(
                 "capacity",
                 PolicyName.COORDINATED.label(),
@@ -111,7 +109,8 @@ public final class Capacity {
                 List.of(),
                 true,
                 List.of(),
-                Map.of());
+                Map.of(),
+                Hardware.ofThisMachine());
     }
 
     private static CapacityReport report(Measurement found, Report history) {

@@ -15,7 +15,8 @@ public record CapacityReport(
         Report.Verdict verdict,
         List<String> voidCauses,
 
-        @JsonUnwrapped @JsonIncludeProperties({"policy", "devices", "nodes", "promises", "findings"})
+        @JsonUnwrapped
+        @JsonIncludeProperties({"policy", "machines", "streams", "devices", "nodes", "promises", "findings"})
         Report history,
 
         @JsonUnwrapped Measurement measurement) {

@@ -13,6 +13,9 @@ public final class Reports {
     public static final String JSON = "report.json";
     public static final String HTML = "report.html";
 
+    /** Several machines' histories of a search for capacity are judged later, by {@code check}. */
+    public static final String JOINT_CAPACITY = "capacity.json";
+
     private Reports() {}
 
     /** Checks the output folders of all the machines that took part in one run. */

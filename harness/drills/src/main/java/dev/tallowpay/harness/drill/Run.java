@@ -8,6 +8,7 @@ import dev.tallowpay.harness.faults.Injector;
 import dev.tallowpay.harness.faults.PrivateNetwork;
 import dev.tallowpay.harness.faults.Timeline;
 import dev.tallowpay.harness.history.DrillLog;
+import dev.tallowpay.harness.history.Hardware;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.history.Threshold.Metric;
 import dev.tallowpay.harness.load.LoadGenerator;
@@ -134,7 +135,8 @@ final class Run {
                 voidCauses,
                 scenario.expectsRefusals(),
                 notes,
-                observed);
+                observed,
+                Hardware.ofThisMachine());
     }
 
     /** Only if a threshold asks, since scrapes cost the nodes CPU. */

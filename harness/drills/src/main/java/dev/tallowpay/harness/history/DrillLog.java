@@ -27,7 +27,8 @@ public record DrillLog(
         List<String> voidCauses,
         boolean expectsRefusals,
         List<String> notes,
-        Map<Threshold.Metric, Double> observed) {
+        Map<Threshold.Metric, Double> observed,
+        Hardware hardware) {
     /**
      * One spell of a fault. Spells with the same id that overlap, on any machines, are one spell.
      *

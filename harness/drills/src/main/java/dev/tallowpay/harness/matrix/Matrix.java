@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** Runs chains of the fault matrix one after the other, each in a folder of its own. */
 public final class Matrix {
-    private static final String ROWS = "rows.json";
+    public static final String ROWS = "rows.json";
 
     private Matrix() {}
 

@@ -13,7 +13,7 @@ public final class ComparisonImage {
     private static final int AXIS = 56;
     private static final int PLOT_WIDTH = 360;
     private static final int PLOT_HEIGHT = 110;
-    private static final int HEIGHT = 466;
+    private static final int HEIGHT = 650;
     private static final int KEY_GAP = 5;
 
     private ComparisonImage() {}
@@ -21,13 +21,14 @@ public final class ComparisonImage {
     public static void write(List<Report> runs, Path file) throws IOException {
         List<Chart> goodput = Charts.onOneScale(runs, Charts::goodput);
         List<Chart> amplification = Charts.onOneScale(runs, Charts::amplification);
+        List<Chart> waits = Charts.onOneScale(runs, Charts::waits);
         List<Html> parts = new ArrayList<>();
         for (int i = 0; i < runs.size(); i++) {
             Headline headline = new Headline(runs.get(i));
             parts.add(Html.of(
                     """
                     <g transform="translate(%s 0)"><text class="policy" x="20" y="32">%s</text>
-                    <text x="20" y="52">Recovery %s, p99 wait %s, finished %s, worst load %s</text>%s%s</g>""",
+                    <text x="20" y="52">Recovery %s, p99 wait %s, finished %s, worst load %s</text>%s%s%s</g>""",
                     i * COLUMN,
                     runs.get(i).policy(),
                     headline.recovery(),
@@ -35,7 +36,8 @@ public final class ComparisonImage {
                     headline.finished(),
                     headline.amplification(),
                     chart(goodput.get(i), 82),
-                    chart(amplification.get(i), 266)));
+                    chart(waits.get(i), 266),
+                    chart(amplification.get(i), 450)));
         }
         Report first = runs.getFirst();
         Html image = Html.of(

@@ -33,7 +33,7 @@ public final class ComparisonPage {
                         "Lost",
                         "Worst load",
                         "Refusal p99",
-                        "Warm p99"),
+                        "p99 before"),
                 runs.stream().map(ComparisonPage::row));
         List<Chart> goodput = Charts.onOneScale(runs, Charts::goodput);
         List<Chart> amplification = runs.stream().map(Charts::amplification).toList();
@@ -69,7 +69,7 @@ public final class ComparisonPage {
         Stream<Html> rows = runs.stream()
                 .map(Headline::new)
                 .map(run -> Html.row(Stream.concat(
-                                Stream.of(run.run().policy()),
+                                Stream.of(run.runs().getFirst().policy()),
                                 names.stream().flatMap(name -> Stream.of(run.lost(name), run.p99Wait(name))))
                         .toArray()));
         return Html.section(

@@ -14,35 +14,32 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The few figures by which a run is told apart from another. With several faults, each is the worst. */
-record Headline(Report run) {
+/** The few figures by which a run is told apart from another. With several faults or runs, each is the worst. */
+record Headline(List<Report> runs) {
+    Headline(Report run) {
+        this(List.of(run));
+    }
+
     String recovery() {
         return slowest(FaultResult::recoveryS);
     }
 
-    String latencyRecovery() {
-        return slowest(FaultResult::latencyRecoveryS);
-    }
-
     private String slowest(Function<FaultResult, @Nullable Double> recoveryS) {
-        return run.faults().stream()
-                .map(fault -> Objects.requireNonNullElse(recoveryS.apply(fault), Double.POSITIVE_INFINITY))
+        return faults().map(fault -> Objects.requireNonNullElse(recoveryS.apply(fault), Double.POSITIVE_INFINITY))
                 .max(Double::compare)
                 .map(Text::recovery)
                 .orElse(Text.NONE);
     }
 
     String finished() {
-        return Text.share(run.faults().stream()
-                .map(FaultResult::checkoutsFinishedShare)
+        return Text.share(faults().map(FaultResult::checkoutsFinishedShare)
                 .filter(Objects::nonNull)
                 .min(Double::compare)
                 .orElse(null));
     }
 
     String lost() {
-        return run.faults().stream()
-                .map(fault -> (double) fault.checkoutsLost())
+        return faults().map(fault -> (double) fault.checkoutsLost())
                 .max(Double::compare)
                 .map(Text::count)
                 .orElse(Text.NONE);
@@ -57,8 +54,7 @@ record Headline(Report run) {
     }
 
     private String longest(Function<FaultResult, @Nullable Double> waitS) {
-        return Text.duration(run.faults().stream()
-                .map(waitS)
+        return Text.duration(faults().map(waitS)
                 .filter(Objects::nonNull)
                 .max(Double::compare)
                 .orElse(null));
@@ -66,8 +62,7 @@ record Headline(Report run) {
 
     /** The populations whose checkouts a fault affected; none if there is only one. */
     List<String> populations() {
-        List<String> names = run.faults().stream()
-                .flatMap(fault -> fault.populations().entrySet().stream())
+        List<String> names = faults().flatMap(fault -> fault.populations().entrySet().stream())
                 .filter(population -> population.getValue().checkouts() > 0)
                 .map(Map.Entry::getKey)
                 .distinct()
@@ -76,8 +71,11 @@ record Headline(Report run) {
     }
 
     String lost(String population) {
-        return Text.count(
-                shoppers(population).mapToDouble(Shoppers::checkoutsLost).max().orElse(0));
+        return shoppers(population)
+                .map(some -> (double) some.checkoutsLost())
+                .max(Double::compare)
+                .map(Text::count)
+                .orElse(Text.NONE);
     }
 
     String p99Wait(String population) {
@@ -89,36 +87,42 @@ record Headline(Report run) {
     }
 
     private Stream<Shoppers> shoppers(String population) {
-        return run.faults().stream()
-                .map(fault -> fault.populations().get(population))
-                .filter(Objects::nonNull);
+        return faults().map(fault -> fault.populations().get(population)).filter(Objects::nonNull);
     }
 
     String amplification() {
-        return run.amplification().values().stream()
+        return runs.stream()
+                .flatMap(run -> run.amplification().values().stream())
                 .max(Double::compare)
                 .map(Text::ratio)
                 .orElse(Text.NONE);
     }
 
     String busiestTier() {
-        return run.amplification().entrySet().stream()
+        return runs.stream()
+                .flatMap(run -> run.amplification().entrySet().stream())
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse("any tier");
     }
 
     String promisesHeld() {
+        Report run = runs.getFirst();
         long held = run.promises().values().stream().filter(Status.HELD::equals).count();
         return held + " of " + run.promises().size();
     }
 
     String setting() {
+        Report run = runs.getFirst();
         String nodes = Arrays.stream(Tier.values())
                 .map(tier -> run.nodes().getOrDefault(tier.label(), 0) + " " + tier.label())
                 .collect(Collectors.joining(", "));
         return Text.format(
                 "%s requests/s from %s devices; %s nodes; seed %d",
                 Text.count(run.offeredPerS()), Text.count((double) run.devices()), nodes, run.seed());
+    }
+
+    private Stream<FaultResult> faults() {
+        return runs.stream().flatMap(run -> run.faults().stream());
     }
 }

@@ -34,7 +34,7 @@ final class Spread {
                 .filter(calls -> calls > 0)
                 .summaryStatistics();
         double mean = inUse.getAverage();
-        if (mean == 0) {
+        if (inUse.getCount() < 2) {
             return Html.EMPTY;
         }
         double most = nodes.getFirst().getValue();

@@ -8,6 +8,7 @@ import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.harness.history.FeedPage;
 import dev.tallowpay.harness.history.FeedPage.Event;
 import dev.tallowpay.harness.history.FinalState;
+import dev.tallowpay.harness.history.Hardware;
 import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Json;
 import dev.tallowpay.harness.history.KeyState;
@@ -241,7 +242,8 @@ final class Planted {
                         voidCauses,
                         false,
                         List.of(),
-                        Map.of()));
+                        Map.of(),
+                        new Hardware(8, "Test CPU")));
     }
 
     Report check() throws IOException {

@@ -66,7 +66,7 @@ class ReportPagesTest {
         ComparisonImage.write(List.of(run("coordinated", HOSTILE, 100), run("naive", HOSTILE, 100)), file);
 
         var image = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(file.toFile());
-        assertThat(image.getElementsByTagName("path").getLength()).isEqualTo(8);
+        assertThat(image.getElementsByTagName("path").getLength()).isEqualTo(12);
         assertThat(image.getElementsByTagName("script").getLength()).isZero();
     }
 

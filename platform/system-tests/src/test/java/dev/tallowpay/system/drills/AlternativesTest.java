@@ -33,7 +33,17 @@ class AlternativesTest {
         Path out = dir.resolve("out");
         List<String> rivals = List.of("naive", "resilience4j", "netflix");
 
-        String table = Shell.tallowpay("compare", scenario, "--out", out, "--policies", String.join(",", rivals))
+        // Making each rival's start-up cache would take as long as its drill.
+        String table = Shell.run(
+                        "env",
+                        "TALLOWPAY_AOT=off",
+                        Shell.ROOT.resolve("tallowpay"),
+                        "compare",
+                        scenario,
+                        "--out",
+                        out,
+                        "--policies",
+                        String.join(",", rivals))
                 .ok();
 
         for (String rival : rivals) {
@@ -44,6 +54,33 @@ class AlternativesTest {
                     .containsEntry("no_expired_work", rival.equals("netflix") ? Status.HELD : Status.BROKEN);
             assertThat(out.resolve("compare.html")).content().contains("./" + rival + "/report.html");
         }
+    }
+
+    @Test
+    void aRivalThatWaitsLosesNoPatientCheckout() throws IOException {
+        Path scenario = Files.writeString(dir.resolve("stall.yaml"), """
+                topology: tiny
+                warm_up: 6s
+                duration: 17s
+                populations:
+                  shoppers: {patience: 20s, deadline: 20s}
+                streams:
+                  checkouts: {mix: checkout, rate: 300}
+                faults:
+                  - {id: stall, kind: freeze, target: {tier: ledger}, at: 2s, for: 3s}
+                """);
+        Path out = dir.resolve("out");
+
+        Shell.tallowpay("compare", scenario, "--out", out, "--policies", "waiting")
+                .ok();
+
+        Report.FaultResult stall = Json.read(out.resolve("waiting/report.json"), Report.class)
+                .faults()
+                .getFirst();
+        assertThat(stall.checkoutsLost()).isZero();
+        assertThat(stall.waitP99S()).isGreaterThan(2);
+        Shell.tallowpay("results", out, "--out", dir.resolve("results.md")).ok();
+        assertThat(dir.resolve("results.md")).content().contains("### stall, 1/1/1/3", "| waiting |");
     }
 
     @Test

@@ -20,7 +20,7 @@ public final class ResultsPage {
 
     private ResultsPage() {}
 
-    /** @param build what was measured, in a few words */
+    /** Makes the page; {@code build} says in a few words what was measured. */
     public static String of(List<Path> folders, String build) throws IOException {
         FoundResults found = new FoundResults(folders);
         return Stream.of(

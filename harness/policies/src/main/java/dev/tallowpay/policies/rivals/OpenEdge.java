@@ -9,11 +9,13 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
-/** A gateway that books nothing: every attempt goes to the rival's guard, and every hint is one second. */
+/** A gateway that books nothing: every attempt goes to the rival's guard, and hints are jittered. */
 public final class OpenEdge implements Edge {
-    private static final long HINT_NANOS = Duration.ofSeconds(1).toNanos();
+    /** With a constant second, stock clients return in waves, and use up their retries within the stall. */
+    private static final int LONGEST_HINT_S = 4;
 
     private final Service pricing;
 
@@ -30,6 +32,11 @@ public final class OpenEdge implements Edge {
                         attempt.head().number() > 1 ? context.asRetry() : context,
                         attempt.head().shard(),
                         attempt.request().toByteArray()),
-                reply -> done.accept(new Verdict(reply, HINT_NANOS, null)));
+                reply -> done.accept(new Verdict(reply, hintNanos(), null)));
+    }
+
+    private static long hintNanos() {
+        return Duration.ofSeconds(ThreadLocalRandom.current().nextInt(1, LONGEST_HINT_S + 1))
+                .toNanos();
     }
 }

@@ -1,7 +1,7 @@
 package dev.tallowpay.policies;
 
 import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.node.Assembly;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.policies.broken.BrokenEdges;
@@ -55,11 +55,11 @@ final class HarnessAssembly implements Assembly {
     }
 
     @Override
-    public Edge edge(Node node, double retryShare, RateMemory memory) {
+    public Edge edge(Node node, EdgeSettings edge) {
         if (settings.policy().isRival()) {
             return new OpenEdge(node);
         }
-        Edge product = Assembly.super.edge(node, retryShare, memory);
+        Edge product = Assembly.super.edge(node, edge);
         return switch (settings.policy()) {
             case BROKEN_TIMEOUT_REFUSED -> BrokenEdges.callingTimeoutsRefused(product);
             case BROKEN_SLOW_BREAKER -> BrokenEdges.withSlowBreaker(product, node.loop());

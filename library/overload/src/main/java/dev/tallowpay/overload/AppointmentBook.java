@@ -2,6 +2,7 @@ package dev.tallowpay.overload;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -12,6 +13,23 @@ import java.util.random.RandomGenerator;
 public final class AppointmentBook {
     /** No slot is given further ahead than this. */
     public static final Duration HORIZON = Duration.ofMinutes(2);
+
+    /** How exactly a caller obeys its hint. */
+    public enum Precision {
+        MILLISECONDS,
+
+        /**
+         * It reads only {@code Retry-After}. A hint that was rounded up would bring each second's callers back in one
+         * bunch, so it gets a slot that is a whole number of seconds away.
+         */
+        SECONDS,
+
+        /** The same, for a caller who came when told and is refused again. It has little patience left. */
+        SECONDS_AGAIN
+    }
+
+    /** A caller is on time from {@link #NOTICE_NANOS} before its slot until this long after. */
+    private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final long NOTICE_NANOS = Duration.ofMillis(100).toNanos();
     private static final long PAGE_NANOS = Duration.ofMillis(100).toNanos();
@@ -50,18 +68,52 @@ public final class AppointmentBook {
      * Books a free slot and returns the wait for it. A caller who cannot wait for any gets nothing, and leaves them to
      * those who can.
      */
-    public synchronized OptionalLong book(double slotsPerSecond, long patienceNanos) {
+    public OptionalLong book(double slotsPerSecond, long patienceNanos) {
+        return book(slotsPerSecond, patienceNanos, Precision.MILLISECONDS);
+    }
+
+    public synchronized OptionalLong book(double slotsPerSecond, long patienceNanos, Precision precision) {
         long now = clock.nanos() - openedAt;
         turnTo((now + NOTICE_NANOS) / PAGE_NANOS + 1);
         long endPage = (now + Math.min(patienceNanos, HORIZON.toNanos()) - RetryPlan.LAST_CALL_NANOS) / PAGE_NANOS;
         double perPage = slotsPerSecond * PAGE_NANOS / 1e9;
+        // With under a slot to a page, no rounding can make a bunch.
+        if (precision != Precision.MILLISECONDS && perPage >= 1) {
+            return bookWholeSeconds(
+                    now / PAGE_NANOS, precision == Precision.SECONDS ? OPEN_PART * perPage : perPage, endPage);
+        }
         Search search = open.findsRoom(perPage, endPage - SECOND_CHANCE_PAGES) ? open : kept;
         if (!search.findsRoom(perPage, endPage)) {
             return OptionalLong.empty();
         }
-        lastBookedPage = Math.max(lastBookedPage, search.page);
-        double place = scatter(search.page + slots[(int) (search.page % PAGES)]++);
+        double place = scatter(search.page + take(search.page));
         return OptionalLong.of(search.page * PAGE_NANOS + (long) (place * PAGE_NANOS) - now);
+    }
+
+    private OptionalLong bookWholeSeconds(long presentPage, double perPage, long endPage) {
+        long stride = TimeUnit.SECONDS.toNanos(1) / PAGE_NANOS;
+        for (long page = presentPage + stride; page < endPage; page += stride) {
+            if (hasRoom(page, perPage)) {
+                take(page);
+                return OptionalLong.of((page - presentPage) * PAGE_NANOS);
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Whether a caller is on time whose slot is so far ahead. */
+    static boolean isDue(long slotInNanos) {
+        return slotInNanos <= NOTICE_NANOS && slotInNanos >= -GRACE_NANOS;
+    }
+
+    /** Room for a third of a slot is a slot on every third page. */
+    private boolean hasRoom(long page, double perPage) {
+        return slots[(int) (page % PAGES)] + scatter(page) < perPage;
+    }
+
+    private int take(long page) {
+        lastBookedPage = Math.max(lastBookedPage, page);
+        return slots[(int) (page % PAGES)]++;
     }
 
     /** How far ahead the book has slots. */
@@ -96,8 +148,7 @@ public final class AppointmentBook {
 
         boolean findsRoom(double perPage, long endPage) {
             for (; page < endPage; page++) {
-                // Room for a third of a slot is a slot on every third page.
-                if (slots[(int) (page % PAGES)] + scatter(page) < part * perPage) {
+                if (hasRoom(page, part * perPage)) {
                     return true;
                 }
             }

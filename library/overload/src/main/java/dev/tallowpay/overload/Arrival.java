@@ -16,6 +16,16 @@ public interface Arrival {
         return 0;
     }
 
+    /** Which class of traffic it belongs to, from 0 to 63. */
+    default int kind() {
+        return 0;
+    }
+
+    /** Which of its class's paths it takes. */
+    default int shard() {
+        return 0;
+    }
+
     /** Whether the request is a write with an idempotency key. */
     boolean keyed();
 

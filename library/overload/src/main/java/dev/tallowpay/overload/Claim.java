@@ -9,4 +9,7 @@ package dev.tallowpay.overload;
  */
 public record Claim(long caller, long tenant, int weight) {
     public static final Claim ANONYMOUS = new Claim(0, 0, 1);
+
+    /** For a backlog, which takes spare capacity and no more. It gives way as a heavy caller does. */
+    public static final Claim SPARE = new Claim(-1, -1, 1);
 }

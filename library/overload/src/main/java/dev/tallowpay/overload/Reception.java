@@ -1,6 +1,7 @@
 package dev.tallowpay.overload;
 
 import dev.tallowpay.overload.SurgeHold.Rank;
+import dev.tallowpay.overload.TicketOffice.Standing;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -20,10 +21,9 @@ public final class Reception {
 
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long LEAST_HINT_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Clock clock;
-    private final IntentionSet unanswered;
+    private final RefusedKeys refused;
     private final TicketOffice tickets;
     private final SurgeHold hold;
     private final Vacancies vacancies;
@@ -32,36 +32,32 @@ public final class Reception {
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
-    /** For an edge of one server. */
-    public Reception(Clock clock, IntentionSet unanswered, SurgeHold hold) {
-        this(clock, unanswered, hold, 1);
-    }
-
-    public Reception(Clock clock, IntentionSet unanswered, SurgeHold hold, int servers) {
+    /** For one of so many servers that callers move between. */
+    public Reception(Clock clock, RefusedKeys refused, TicketOffice tickets, SurgeHold hold, int servers) {
         this.clock = clock;
-        this.unanswered = unanswered;
-        this.tickets = new TicketOffice(clock);
+        this.refused = refused;
+        this.tickets = tickets;
         this.hold = hold;
         this.vacancies = new Vacancies(clock, servers);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
     /** Call it for every attempt, also for one that has expired. */
-    public Visit recognise(Arrival attempt, RetryPath path) {
-        Visit visit = kindOf(attempt);
+    public Visit recognise(Arrival attempt, TrafficClass traffic) {
+        Visit visit = kindOf(attempt, traffic);
         boolean believed = believed(attempt, visit);
         if (attempt.patienceNanos() > 0 && believed) {
             visit = countAgainstVacancies(attempt, visit);
         }
         if (visit == Visit.FIRST) {
-            path.note(attempt, account -> account.firstAttempt(hold.ownPart()));
+            traffic.account(attempt).firstAttempt(hold.ownPart());
         } else if (visit == Visit.WALK_IN
                 && believed
                 && attempt.number() > 1
                 && hold.mayHaveLostCallers()
-                && !unanswered.contains(attempt.intention())) {
+                && !refused.contains(attempt.intention())) {
             // An intention that the edge remembers is in the book of the server that turned it away, or has no slot.
-            path.note(attempt, ReturnAccount::unbookedReturn);
+            traffic.account(attempt).unbookedReturn();
         }
         return visit;
     }
@@ -76,8 +72,8 @@ public final class Reception {
     }
 
     /** Counts an attempt that is refused unread. It did come, so it is not missing, and its gateway was not silent. */
-    public void dismissed(long arrivedAt) {
-        hold.arrived(arrivedAt, true);
+    public void dismissed(long arrivedAt, int kind) {
+        hold.arrived(arrivedAt, true, 0, kind);
     }
 
     /**
@@ -94,7 +90,7 @@ public final class Reception {
         if (attempt.number() <= 1) {
             // A backlog earns nothing: its callers' seconds are over.
             if (visit == Visit.FIRST && !stale(attempt)) {
-                vacancies.firstAttempt(clock.nanos() - attempt.arrivedAt(), hold.invitingPart());
+                vacancies.firstAttempt(hold.invitingPart());
             }
         } else if (attempt.ticket() == null && vacancies.claim()) {
             return Visit.BOOKED;
@@ -104,21 +100,38 @@ public final class Reception {
         return visit;
     }
 
-    private Visit kindOf(Arrival attempt) {
+    private Visit kindOf(Arrival attempt, TrafficClass traffic) {
         if (attempt.number() == 0 && attempt.endsDoubt()) {
             return Visit.FIRST;
         }
-        if (attempt.ticket() != null) {
-            return tickets.redeem(attempt.ticket(), attempt.intention()) ? Visit.BOOKED : Visit.WALK_IN;
+        if (attempt.number() > 1
+                || attempt.ticket() != null
+                || (remembers(attempt) && refused.contains(attempt.intention()))) {
+            return keepsAppointment(attempt, traffic) ? Visit.BOOKED : Visit.WALK_IN;
         }
-        // The same read may well be asked twice, so there a caller's word that it is new is taken.
-        boolean newRead = attempt.number() == 1 && !attempt.keyed();
-        if (attempt.number() > 1 || (!newRead && unanswered.contains(attempt.intention()))) {
-            return Visit.WALK_IN;
-        }
-        hold.arrived(attempt.arrivedAt(), stale(attempt));
+        boolean watched = hold.arrived(attempt.arrivedAt(), stale(attempt), attempt.caller(), attempt.kind());
         // A stale attempt is about to be dropped, and must not take a live caller's part of a hold with it.
-        return stale(attempt) || hold.admits(rank(attempt)) ? Visit.FIRST : Visit.WALK_IN;
+        return !watched || stale(attempt) || hold.admits(rank(attempt)) ? Visit.FIRST : Visit.WALK_IN;
+    }
+
+    /** The same read may well be asked twice, so there a caller's word that it is new is taken. */
+    private static boolean remembers(Arrival attempt) {
+        return attempt.keyed() || attempt.number() == 0;
+    }
+
+    /** A caller who comes when it was told needs no ticket. */
+    private boolean keepsAppointment(Arrival retry, TrafficClass traffic) {
+        String ticket = retry.ticket();
+        Standing standing = ticket == null ? Standing.VOID : tickets.redeem(ticket, retry.intention());
+        if (standing == Standing.FROM_BEFORE_START) {
+            traffic.account(retry).unbookedReturn();
+        }
+        OptionalLong slot = refused.slot(retry.intention());
+        boolean onTime = standing != Standing.VOID || (slot.isPresent() && AppointmentBook.isDue(slot.getAsLong()));
+        if (onTime) {
+            refused.vacate(retry.intention());
+        }
+        return onTime;
     }
 
     private boolean stale(Arrival attempt) {
@@ -129,45 +142,69 @@ public final class Reception {
         return first.number() == 0 ? Rank.UNMARKED_FIRST : Rank.MARKED_FIRST;
     }
 
-    /** A first attempt funds its path's budget, and a retry spends it. */
-    public Entry admit(Arrival attempt, Visit visit, RetryPath path) {
+    /**
+     * A first attempt funds its class's pacer, and a retry spends from it.
+     *
+     * @param inFlight the calls of this class that have been passed on and have not ended
+     */
+    public Entry admit(Arrival attempt, Visit visit, TrafficClass traffic, int inFlight) {
         if (visit == Visit.FIRST) {
-            path.fund(hold.fundingPart());
+            long waited = Math.min(STALE_NANOS, clock.nanos() - attempt.arrivedAt());
+            traffic.fund(hold.fundingPart(), waited, inFlight);
             return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
-        if (path.admits(visit, clock.nanos() - attempt.arrivedAt()) && hold.admits(Rank.RETRY)) {
+        if (visit == Visit.BOOKED
+                ? traffic.pacer().releasesBooked() && hold.admits(Rank.RETRY)
+                : releasesSpare(traffic)) {
             return Entry.ADMITTED;
         }
-        return path.deserted() && whenDeserted.tryTake(clock.nanos()) ? Entry.AS_PROBE : Entry.REFUSED;
+        return traffic.abandoned() || (traffic.deserted() && whenDeserted.tryTake(clock.nanos()))
+                ? Entry.AS_PROBE
+                : Entry.REFUSED;
+    }
+
+    /** Whether one more call may go on that no first attempt and no booking has paid for. If so, it is counted. */
+    public boolean releasesSpare(TrafficClass traffic) {
+        return traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
     public void answered(Arrival attempt, Visit visit) {
         if (visit != Visit.FIRST) {
-            unanswered.remove(attempt.intention());
+            refused.remove(attempt.intention());
+        }
+    }
+
+    /** Notes an attempt that met trouble. Traffic that grows in trouble does not count as usual. */
+    public void troubled(Arrival attempt, Visit visit, TrafficClass traffic) {
+        if (visit == Visit.FIRST) {
+            traffic.account(attempt).leftUnanswered();
         }
     }
 
     /** For an attempt that ends without an answer. */
-    public Hint seeOff(Arrival attempt, Visit visit, RetryPath path) {
+    public Hint seeOff(Arrival attempt, Visit visit, TrafficClass traffic) {
         if (attempt.number() == 0 && attempt.endsDoubt()) {
             return new Hint(SHORTEST_HINT_NANOS, null);
         }
+        long intention = attempt.intention();
         // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
-        boolean holdsSlot = visit == Visit.WALK_IN && unanswered.contains(attempt.intention());
-        // Nothing will fund a deserted flow's retries, so there an intention must in the end be forgotten.
-        if ((attempt.keyed() || attempt.number() == 0) && !(holdsSlot && path.deserted())) {
-            unanswered.add(attempt.intention());
+        long heldSlot = visit == Visit.FIRST ? 0 : refused.slot(intention).orElse(0);
+        if (heldSlot > 0) {
+            return booked(intention, heldSlot);
         }
-        if (visit == Visit.FIRST) {
-            path.note(attempt, ReturnAccount::leftUnanswered);
-        }
+        troubled(attempt, visit, traffic);
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
         boolean unfounded = onlyItsWord(attempt, visit) && !(hold.mayHaveLostCallers() && believed(attempt, visit));
-        OptionalLong wait = holdsSlot || gone || unfounded
+        OptionalLong slot = gone || unfounded
                 ? OptionalLong.empty()
-                : path.book(attempt, hold.invitingPart(), patienceLeft(attempt));
-        return hint(attempt, wait, path.backlogNanos());
+                : traffic.book(attempt, visit, hold.invitingPart(), patienceLeft(attempt));
+        if (remembers(attempt)) {
+            refused.add(intention, slot);
+        }
+        return slot.isPresent()
+                ? booked(intention, slot.getAsLong())
+                : unbooked(intention, traffic.account(attempt).backlogNanos());
     }
 
     private long patienceLeft(Arrival attempt) {
@@ -175,13 +212,13 @@ public final class Reception {
         return patience - (clock.nanos() - attempt.arrivedAt());
     }
 
-    private Hint hint(Arrival attempt, OptionalLong wait, long backlogNanos) {
-        if (wait.isEmpty()) {
-            long spread = Math.max(LEAST_HINT_SPREAD_NANOS, Math.min(backlogNanos, USUAL_PATIENCE_NANOS));
-            return new Hint(
-                    SHORTEST_HINT_NANOS + new SplittableRandom(attempt.intention() ^ clock.nanos()).nextLong(spread),
-                    null);
-        }
-        return new Hint(wait.getAsLong(), tickets.issue(attempt.intention(), wait.getAsLong()));
+    private Hint booked(long intention, long waitNanos) {
+        return new Hint(waitNanos, tickets.issue(intention, waitNanos));
+    }
+
+    /** There is no room before the book's end, and as many again may be waiting for that. */
+    private Hint unbooked(long intention, long bookedAheadNanos) {
+        long from = Math.max(SHORTEST_HINT_NANOS, Math.min(bookedAheadNanos, USUAL_PATIENCE_NANOS));
+        return new Hint(new SplittableRandom(intention ^ clock.nanos()).nextLong(from, 2 * from), null);
     }
 }

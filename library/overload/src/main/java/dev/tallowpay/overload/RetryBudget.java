@@ -28,7 +28,7 @@ public final class RetryBudget {
     /** Budgets that divide some traffic divide the overdraft too, down to what chance needs. */
     private static final double MIN_DIVIDED_OVERDRAFT = 10;
 
-    private static final double OVERDRAFT_SECONDS = 0.02;
+    private static final double OVERDRAFT_SECONDS = 0.01;
 
     /** Reading the rate takes two exponentials, too many for every call, and it hardly moves in this time. */
     private static final long MAX_SAVINGS_AGE_NANOS = 1_000_000;
@@ -87,6 +87,10 @@ public final class RetryBudget {
     /** Pays for a retry that is to come shortly, if there is credit in hand. */
     synchronized boolean reserve() {
         return gather(1);
+    }
+
+    synchronized double firstAttemptsPerSecond() {
+        return firstAttempts.perSecond(clock.nanos());
     }
 
     private boolean gather(double cost) {

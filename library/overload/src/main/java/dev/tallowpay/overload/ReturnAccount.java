@@ -14,13 +14,22 @@ final class ReturnAccount {
 
     private static final double BUSY_FLOOR = 0.05;
 
+    /** Shards with fewer first attempts a second share one book, or chance would overfill some and leave others empty. */
+    private static final double LEAST_SHARD_RATE = 5;
+
     private final Clock clock;
     private final UsualRate usual = new UsualRate();
     private final RateMeter firsts;
     private final RateMeter unbooked;
-    private @Nullable AppointmentBook book;
 
-    ReturnAccount(Clock clock) {
+    /** One for each shard, so that a shard's backlog returns at that shard's pace; and last, the shared one. */
+    private final @Nullable AppointmentBook[] books;
+
+    private volatile long bookedUntil;
+
+    ReturnAccount(Clock clock, int shards) {
+        bookedUntil = clock.nanos();
+        books = new AppointmentBook[shards + 1];
         this.clock = clock;
         firsts = new RateMeter(clock.nanos());
         unbooked = new RateMeter(clock.nanos());
@@ -39,18 +48,38 @@ final class ReturnAccount {
     }
 
     /** A quiet edge is no danger to anybody, and a few unbooked returns must not shut its book. */
-    OptionalLong book(long intention, double share, boolean quietEdge, long patienceNanos) {
+    OptionalLong book(
+            long intention,
+            int shard,
+            double share,
+            boolean quietEdge,
+            long patienceNanos,
+            AppointmentBook.Precision precision) {
         long now = clock.nanos();
+        int shards = books.length - 1;
+        double usualRate = usual.perSecond(now);
+        boolean shared = shards == 1 || usualRate < LEAST_SHARD_RATE * shards;
+        int index = shared ? shards : shard;
+        AppointmentBook book = books[index];
         if (book == null) {
             book = new AppointmentBook(clock, new SplittableRandom(intention ^ now));
+            books[index] = book;
         }
-        if (quietEdge) {
-            return book.book(share * Math.max(QUIET_FLOOR, usual.perSecond(now)), patienceNanos);
+        double slotsPerSecond = quietEdge
+                ? share * Math.max(QUIET_FLOOR, usualRate)
+                : Math.min(share, shareLeftByUnbooked(now)) * Math.max(BUSY_FLOOR, usualRate);
+        OptionalLong wait = book.book(slotsPerSecond / (shared ? 1 : shards), patienceNanos, precision);
+        if (wait.isPresent() && now + wait.getAsLong() - bookedUntil > 0) {
+            bookedUntil = now + wait.getAsLong();
         }
-        // The book keeps the highest of all the rates that it is given, so chance must not make them too high.
-        double returning = unbooked.perSecond(now) + 2 * Math.sqrt(unbooked.perSecond(now));
-        double room = RetryBudget.MAX_SHARE - returning / Math.max(BUSY_FLOOR, firsts.perSecond(now));
-        return book.book(Math.min(share, room) * Math.max(BUSY_FLOOR, usual.perSecond(now)), patienceNanos);
+        return wait;
+    }
+
+    /** A book keeps the highest of all the rates that it is given, so chance must not make them too high. */
+    private double shareLeftByUnbooked(long now) {
+        double returning = unbooked.perSecond(now);
+        return RetryBudget.MAX_SHARE
+                - (returning + 2 * Math.sqrt(returning)) / Math.max(BUSY_FLOOR, firsts.perSecond(now));
     }
 
     double usualPerSecond() {
@@ -62,6 +91,6 @@ final class ReturnAccount {
     }
 
     long backlogNanos() {
-        return book == null ? 0 : book.backlogNanos();
+        return Math.max(0, bookedUntil - clock.nanos());
     }
 }

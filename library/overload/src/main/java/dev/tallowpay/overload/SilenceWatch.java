@@ -21,6 +21,11 @@ final class SilenceWatch {
 
     private static final double LEAST_MISSING = 20;
 
+    /** A sign of life from the callers' link is good for this long. */
+    private static final long ALIVE_NANOS = PAUSE_NANOS;
+
+    private final RecentMix mix = new RecentMix();
+    private long aliveAt;
     private final UsualRate usual = new UsualRate();
     private long lastReadAt;
     private long gapEndedAt;
@@ -29,6 +34,7 @@ final class SilenceWatch {
 
     SilenceWatch(long now) {
         lastReadAt = now;
+        aliveAt = now;
         gapEndedAt = now;
         steadyAt = now - HABIT_NANOS;
     }
@@ -48,7 +54,7 @@ final class SilenceWatch {
             steadyAt = now;
         } else if ((arrivedAt - lastReadAt > SILENCE_NANOS || gap > PAUSE_NANOS)
                 && perSecond() * gap / 1e9 >= LEAST_MISSING) {
-            silence = watching() ? gap : 0;
+            silence = watching() && !callersPaused(arrivedAt) ? gap : 0;
             gapEndedAt = now;
         } else if (now - gapEndedAt >= STEADY_NANOS) {
             steadyAt = now;
@@ -56,6 +62,32 @@ final class SilenceWatch {
         lastReadAt = now;
         usual.record(now, 1);
         return silence;
+    }
+
+    /** Call it after {@link #arrived}, and after acting on a silence. */
+    void sentBy(long caller, int kind) {
+        mix.add(caller, kind);
+    }
+
+    /** The callers' link is known to work just now. */
+    void linkAlive(long now) {
+        aliveAt = now;
+    }
+
+    /** Whether this server was listening through the gap, and its callers were few or could be reached. That is no fault. */
+    private boolean callersPaused(long arrivedAt) {
+        boolean reached = aliveAt - lastReadAt > 0 && arrivedAt - aliveAt >= 0 && arrivedAt - aliveAt < ALIVE_NANOS;
+        return arrivedAt - lastReadAt > SILENCE_NANOS && (reached || !mix.isCrowd());
+    }
+
+    /** Whether requests from a crowd have been coming without a gap for so long. */
+    boolean unbrokenFor(long nanos, long now) {
+        return mix.isCrowd() && now - lastReadAt <= SILENCE_NANOS && now - gapEndedAt > nanos;
+    }
+
+    /** See {@link RecentMix#kinds}. */
+    long kinds() {
+        return mix.kinds();
     }
 
     /** For a new process: its first request ends a silence that began this long ago. */

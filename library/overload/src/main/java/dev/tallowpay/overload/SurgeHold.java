@@ -60,6 +60,7 @@ public final class SurgeHold {
     private final RowTraffic row;
     private final Allowance allowance;
     private @Nullable Shortfall shortfall;
+    private long missingKinds;
     private double unmarkedShare;
     private long cautiousUntil;
 
@@ -88,8 +89,9 @@ public final class SurgeHold {
      *
      * @param arrivedAt the earliest that it could have come
      * @param stale whether it is about to be dropped, and so must claim no part of the total
+     * @return whether the hold has a say in it; a kind of request that was not being sent cannot be missing
      */
-    void arrived(long arrivedAt, boolean stale) {
+    boolean arrived(long arrivedAt, boolean stale, long caller, int kind) {
         long now = clock.nanos();
         long silence = watch.arrived(arrivedAt, now);
         if (silence > 0 && silence <= LONGEST_SILENCE_NANOS) {
@@ -101,8 +103,18 @@ public final class SurgeHold {
             }
             divide(now);
         }
+        watch.sentBy(caller, kind);
+        if (holding(now) && (missingKinds & 1L << kind) == 0) {
+            return false;
+        }
         row.arrived(stale, now);
         review(now);
+        return true;
+    }
+
+    /** The callers' link is known to work just now, so a gap in their requests is their own pause. */
+    public void linkAlive() {
+        watch.linkAlive(clock.nanos());
     }
 
     /** Says whether to pass a call on, and counts it if so. */
@@ -155,7 +167,8 @@ public final class SurgeHold {
         if (row.hasNews()) {
             toOthers.accept(row.report(watch.watching(), 0, now));
         }
-        if (row.anotherJustFellSilent(now)) {
+        // A gap that this server has too is judged when it ends.
+        if (row.anotherJustFellSilent(now) && watch.unbrokenFor(2 * SilenceWatch.PAUSE_NANOS, now)) {
             hold(0, now).raiseTo(SilenceWatch.PAUSE_NANOS, row.arrivals(now), now);
         }
         divide(now);
@@ -196,6 +209,7 @@ public final class SurgeHold {
         // The time of this silence has taught nothing about the rate.
         if (shortfall == null || shortfall.outdated(now - silenceNanos)) {
             shortfall = new Shortfall(row.perSecond(now), row.arrivals(now), now);
+            missingKinds = watch.kinds();
         }
         shortfall.add(silenceNanos, row.servers(), row.arrivals(now), now);
         allowance.afterSilence(now);

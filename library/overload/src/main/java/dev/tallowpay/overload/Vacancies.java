@@ -19,7 +19,6 @@ final class Vacancies {
 
     private final Clock clock;
     private final RetryBudget arrivals;
-    private final BurstGuard bursts;
     private final Trickle whenQuiet;
     private final Witnesses sources = new Witnesses();
     private int loans;
@@ -30,13 +29,11 @@ final class Vacancies {
     Vacancies(Clock clock, int servers) {
         this.clock = clock;
         arrivals = new RetryBudget(clock, servers);
-        bursts = new BurstGuard(clock);
         whenQuiet = new Trickle(1.0 / servers, Math.max(1, 4.0 / servers), clock.nanos());
     }
 
-    /** Counts a first attempt that waited so long to be read, and earns a part of the usual room. */
-    void firstAttempt(long waitedNanos, double part) {
-        bursts.observe(waitedNanos);
+    /** Counts a first attempt which earns a part of the usual room. */
+    void firstAttempt(double part) {
         arrivals.fund(part * SHARE);
     }
 
@@ -45,7 +42,7 @@ final class Vacancies {
         long now = clock.nanos();
         boolean insistent = !sources.believes(source, now);
         boolean room = arrivals.reserve() || (!insistent && borrow());
-        if (!(room && !bursts.displacesRetry()) && !whenQuiet.tryTake(now)) {
+        if (!room && !whenQuiet.tryTake(now)) {
             return false;
         }
         loans = insistent ? LOANS : loans;

@@ -1,5 +1,6 @@
 package dev.tallowpay.overload;
 
+import static dev.tallowpay.overload.AppointmentBook.Precision.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ class AppointmentsTest {
     private final Timeline time = new Timeline();
     private final SplittableRandom random = new SplittableRandom(7);
     private final RetryBudget budget = new RetryBudget(time);
-    private final ReturnAccount account = new ReturnAccount(time);
+    private final ReturnAccount account = new ReturnAccount(time, 1);
     private final List<Double> firsts = new ArrayList<>();
     private final List<Double> retries = new ArrayList<>();
     private DoublePredicate down = t -> false;
@@ -85,10 +86,10 @@ class AppointmentsTest {
             account.firstAttempt(1);
             account.unbookedReturn();
         }
-        assertThat(account.book(7, RetryBudget.MAX_SHARE, false, 30_000_000_000L))
+        assertThat(account.book(7, 0, RetryBudget.MAX_SHARE, false, 30_000_000_000L, MILLISECONDS))
                 .isEmpty();
         time.runUntil(0.2);
-        assertThat(account.book(7, RetryBudget.MAX_SHARE, true, 30_000_000_000L))
+        assertThat(account.book(7, 0, RetryBudget.MAX_SHARE, true, 30_000_000_000L, MILLISECONDS))
                 .isPresent();
     }
 
@@ -121,7 +122,7 @@ class AppointmentsTest {
 
     private void refuse(double givesUpAt) {
         long patience = (long) ((givesUpAt - time.seconds()) * 1e9);
-        OptionalLong wait = account.book(7, RetryBudget.MAX_SHARE, false, patience);
+        OptionalLong wait = account.book(7, 0, RetryBudget.MAX_SHARE, false, patience, MILLISECONDS);
         wait.ifPresent(nanos -> time.after(nanos / 1e9, () -> {
             retries.add(time.seconds());
             if (budget.admitBooked() && !down.test(time.seconds())) {

@@ -102,6 +102,49 @@ class SurgeHoldTest {
         assertThat(passed[19]).isLessThan(12_000);
     }
 
+    @Test
+    void aPauseOfFewCallersIsNoSilence() {
+        run(t -> t < 10 ? 1000 : 4000, () -> {
+            if (!within(9.99, 12)) {
+                arriveFrom(1 + (long) (time.seconds() * 1000) % 8, 0);
+            }
+        });
+
+        assertThat(held).isZero();
+    }
+
+    @Test
+    void aPauseOfCallersWhoCanBeReachedIsNoSilence() {
+        time.after(11.7, hold::linkAlive);
+        run(t -> t < 10 ? 1000 : 4000, () -> arriveUnlessWithin(9.99, 12));
+
+        assertThat(held).isZero();
+    }
+
+    @Test
+    void aCutThatFollowsAPauseIsASilence() {
+        time.after(10.5, hold::linkAlive);
+        run(t -> t < 10 ? 1000 : 4000, () -> arriveUnlessWithin(9.99, 12));
+
+        assertThat(passed[12]).isBetween(950, 1100);
+    }
+
+    @Test
+    void aKindOfRequestThatWasNotBeingSentIsNotHeld() {
+        run(t -> t < 10 ? 1000 : 4000, () -> {
+            if (!within(9.99, 12)) {
+                arriveFrom(0, time.seconds() < 10 ? 0 : 1);
+            }
+        });
+
+        assertThat(held).isZero();
+    }
+
+    private void arriveFrom(long caller, int kind) {
+        boolean watched = hold.arrived(time.nanos(), false, caller, kind);
+        held += watched && !hold.admits(SurgeHold.Rank.UNMARKED_FIRST) ? 1 : 0;
+    }
+
     private void arriveAfterAnyHiccup(double from, double to) {
         time.after(within(from, to) ? to - time.seconds() : 0, () -> arrive(time.nanos()));
     }
@@ -117,7 +160,7 @@ class SurgeHoldTest {
     }
 
     private void arrive(long arrivedAt) {
-        hold.arrived(arrivedAt, false);
+        hold.arrived(arrivedAt, false, 0, 0);
         if (hold.admits(SurgeHold.Rank.MARKED_FIRST)) {
             passed[(int) time.seconds()]++;
         } else {

@@ -34,7 +34,7 @@ class VacanciesTest {
     }
 
     private void ask(double devicesPerS, double oneAddressPerS) {
-        time.arrivals(t -> 2000, random, () -> vacancies.firstAttempt(0, 1));
+        time.arrivals(t -> 2000, random, () -> vacancies.firstAttempt(1));
         time.arrivals(t -> devicesPerS, random, () -> toDevices += vacancies.promise(random.nextLong()) ? 1 : 0);
         time.arrivals(t -> oneAddressPerS, random, () -> toOneAddress += vacancies.promise(ONE_ADDRESS) ? 1 : 0);
         time.runUntil(SECONDS);

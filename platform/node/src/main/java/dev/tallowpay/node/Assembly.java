@@ -2,7 +2,7 @@ package dev.tallowpay.node;
 
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -18,8 +18,8 @@ public interface Assembly {
     }
 
     /** Called on a gateway's loop. */
-    default Edge edge(Node node, double retryShare, RateMemory memory) {
-        return new CoordinatedEdge(node, retryShare, memory);
+    default Edge edge(Node node, EdgeSettings settings) {
+        return new CoordinatedEdge(node, settings);
     }
 
     default WorkObserver observer(Peer self) {

@@ -3,6 +3,7 @@ package dev.tallowpay.node;
 import dev.tallowpay.gateway.GatewayRole;
 import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.RateFile;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
@@ -101,7 +102,12 @@ final class RunningNode {
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> {
-                    Edge edge = assembly.edge(node, config.retryShare(), memory);
+                    Edge edge = assembly.edge(
+                            node,
+                            EdgeSettings.of(
+                                    config.retryShare(),
+                                    memory,
+                                    settings.tokenKeys().salt()));
                     // Or the first collections would copy all that the start has built, while callers wait.
                     System.gc();
                     return GatewayRole.start(node, settings, edge);

@@ -54,14 +54,11 @@ final class Door implements Service {
         var live = new LiveCall(call, sidingOf(call), done);
         InnerBudget budget = budgets[context.flow().ordinal()];
         // The store calls nobody, so it has no burst to pass on.
-        if (node.self().tier() != Tier.STORE && !context.probe()) {
-            if (live.siding.isBunched(feedback.lateNanos(), now)) {
-                live.holdOrRefuse(Cause.OVERLOADED);
-                return;
-            }
-            budget.observeWait(feedback.queuedNanos());
+        if (node.self().tier() != Tier.STORE && !context.probe() && live.siding.isBunched(feedback.lateNanos(), now)) {
+            live.holdOrRefuse(Cause.OVERLOADED);
+            return;
         }
-        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.siding.occupied())) {
+        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
             if (live.accepted()) {
                 live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {

@@ -12,7 +12,7 @@ interface Desk {
 
     Visit recognise(Request request);
 
-    Reception.Entry admit(Request request, Visit visit, long queuedNanos);
+    Reception.Entry admit(Request request, Visit visit, int inFlight);
 
     void answered(Request request, Visit visit, double shareBelow);
 

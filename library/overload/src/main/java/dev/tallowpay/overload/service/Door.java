@@ -51,8 +51,9 @@ public final class Door {
         if (deadline.expiredAt(clock.nanos())) {
             return refuse(Trouble.EXPIRED, request, visit);
         }
-        Reception.Entry entry =
-                staleWork.shouldDrop(queuedNanos) ? Reception.Entry.REFUSED : desk.admit(request, visit, queuedNanos);
+        Reception.Entry entry = staleWork.shouldDrop(queuedNanos)
+                ? Reception.Entry.REFUSED
+                : desk.admit(request, visit, handlers.inFlight());
         if (entry == Reception.Entry.REFUSED) {
             return refuse(Trouble.OVERLOADED, request, visit);
         }

@@ -2,69 +2,53 @@ package dev.tallowpay.overload.service;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Hint;
-import dev.tallowpay.overload.IntentionSet;
-import dev.tallowpay.overload.PathGroup;
-import dev.tallowpay.overload.RecentHashes;
 import dev.tallowpay.overload.Reception;
-import dev.tallowpay.overload.RetryPath;
+import dev.tallowpay.overload.RefusedKeys;
 import dev.tallowpay.overload.SurgeHold;
+import dev.tallowpay.overload.TicketOffice;
+import dev.tallowpay.overload.TrafficClass;
 import dev.tallowpay.overload.Visit;
 
-/** Keeps the retry budget and the appointment book, as a Tallowpay gateway does. */
+/** Keeps the pacer and the appointment book, as a Tallowpay gateway does. */
 final class EdgeDesk implements Desk {
     private static final int REMEMBERED_KEYS = 1 << 16;
 
     private final Reception reception;
-    private final RetryPath path;
+    private final Clock clock;
+    private final TrafficClass traffic;
 
     EdgeDesk(double share, Clock clock) {
-        reception = new Reception(clock, new Keys(new RecentHashes(REMEMBERED_KEYS, clock)), new SurgeHold(clock));
-        path = new RetryPath(clock, new PathGroup(clock, 1), share);
+        this.clock = clock;
+        var refused = new RefusedKeys(REMEMBERED_KEYS, clock);
+        reception = new Reception(clock, refused, new TicketOffice(clock), new SurgeHold(clock), 1);
+        traffic = new TrafficClass(clock, 1, 1, share);
     }
 
     @Override
     public synchronized Visit recognise(Request request) {
-        return reception.recognise(request, path);
+        return reception.recognise(request, traffic);
     }
 
     @Override
-    public synchronized Reception.Entry admit(Request request, Visit visit, long queuedNanos) {
-        path.observeWait(queuedNanos);
-        return reception.admit(request, visit, path);
+    public synchronized Reception.Entry admit(Request request, Visit visit, int inFlight) {
+        return reception.admit(request, visit, traffic, inFlight);
     }
 
     @Override
     public synchronized void answered(Request request, Visit visit, double shareBelow) {
-        path.learn(true, shareBelow);
+        traffic.learn(true, shareBelow);
+        traffic.pacer().answered(clock.nanos() - request.arrivedAt());
         reception.answered(request, visit);
     }
 
     @Override
     public synchronized Hint unanswered(Request request, Visit visit, double shareBelow) {
-        path.learn(false, shareBelow);
-        return reception.seeOff(request, visit, path);
+        traffic.learn(false, shareBelow);
+        return reception.seeOff(request, visit, traffic);
     }
 
     @Override
     public double share() {
-        return path.share();
-    }
-
-    /** Requests without a key all have the intention 0, and must not be taken for each other. */
-    private record Keys(RecentHashes hashes) implements IntentionSet {
-        @Override
-        public boolean contains(long intention) {
-            return intention != 0 && hashes.contains(intention);
-        }
-
-        @Override
-        public void add(long intention) {
-            hashes.add(intention);
-        }
-
-        @Override
-        public void remove(long intention) {
-            hashes.remove(intention);
-        }
+        return traffic.share();
     }
 }

@@ -24,8 +24,7 @@ final class InnerDesk implements Desk {
     }
 
     @Override
-    public Reception.Entry admit(Request request, Visit visit, long queuedNanos) {
-        budget.observeWait(queuedNanos);
+    public Reception.Entry admit(Request request, Visit visit, int inFlight) {
         if (!budget.admits(visit != Visit.FIRST, request.probe(), ownShare)) {
             return Reception.Entry.REFUSED;
         }

@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.Trickle;
+import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.rpc.Flow;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -17,9 +18,6 @@ import java.util.function.LongSupplier;
  */
 final class CatchUp implements Triage {
     private static final long GRACE_NANOS = RetryPlan.ANSWER_GRACE.toNanos();
-
-    /** A caller with this much of its deadline left can wait out a stall in the queue, and needs no quick refusal. */
-    private static final long PATIENT_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -76,7 +74,7 @@ final class CatchUp implements Triage {
 
     @Override
     public boolean spares(Deadline deadline) {
-        return deadline.remainingNanos(clock.nanos()) > PATIENT_NANOS;
+        return WaitQueue.outlastsStall(deadline, clock.nanos());
     }
 
     /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */

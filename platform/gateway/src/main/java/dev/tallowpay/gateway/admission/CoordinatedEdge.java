@@ -1,15 +1,15 @@
 package dev.tallowpay.gateway.admission;
 
-import dev.tallowpay.overload.Arrival;
-import dev.tallowpay.overload.Claim;
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Reception;
-import dev.tallowpay.overload.RetryPath;
+import dev.tallowpay.overload.RefusedKeys;
 import dev.tallowpay.overload.StaleWorkFilter;
-import dev.tallowpay.overload.Visit;
-import dev.tallowpay.rpc.Call;
-import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.overload.SurgeHold;
+import dev.tallowpay.overload.TicketOffice;
+import dev.tallowpay.overload.TrafficClass;
 import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Feedback;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
@@ -18,48 +18,52 @@ import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Tallowpay's edge. First attempts go on to the gate of their route, and fund its retry budget;
- * retries go on only within that budget. Whoever is left without an answer gets a time to return.
+ * Tallowpay's edge. It joins what all flows share, the memory of refusals and the watch for silences, to the {@link
+ * FlowAdmission} of each.
  */
 public final class CoordinatedEdge implements Edge {
-    /** What becomes of an attempt that the reception has admitted. */
-    private interface Onward {
-        void go(Visit visit, boolean probe, RetryPath path, Consumer<Reply> end);
-    }
 
     /** Older requests are left from a pause or a cut, and say nothing of the demand now. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
-
-    private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
-    private static final int LINES_PER_WEIGHT = 16;
 
     private final Loop loop;
     private final StillClock clock;
     private final WorkObserver observer;
     private final Service pricing;
     private final EdgeMetrics metrics;
-    private final Paths paths;
+    private final SurgeHold hold;
     private final Reception reception;
+    private final RefusalCopy copy;
+    private final Map<Flow, FlowAdmission> flows = new EnumMap<>(Flow.class);
     private final StaleWorkFilter staleWork;
 
-    /** Takes at most {@code retryShare} retries per first attempt, and fewer if a tier below asks. */
-    public CoordinatedEdge(Node node, double retryShare, RateMemory memory) {
+    public CoordinatedEdge(Node node, EdgeSettings settings) {
         loop = node.loop();
         clock = new StillClock(loop);
         observer = node.observer();
         pricing = node.dependency(Tier.PRICING);
         metrics = new EdgeMetrics(node.metrics());
         int gateways = node.roster().tier(Tier.GATEWAY).size();
-        paths = new Paths(clock, node.roster().shards(), gateways, retryShare, metrics);
         var neighbours = new Neighbours(node);
-        reception = new Reception(
-                clock,
-                new UnansweredIntentions(loop, clock, neighbours),
-                RowHold.start(loop, clock, neighbours, memory),
-                gateways);
+        RefusedKeys refused = new RefusalGossip(loop, clock, neighbours).keys();
+        copy = new RefusalCopy(loop, neighbours, refused);
+        hold = RowHold.start(loop, clock, neighbours, settings.memory());
+        var tickets = new TicketOffice(clock, settings.secret(), settings.epochNanos());
+        reception = new Reception(clock, refused, tickets, hold, gateways);
+        var queueMemory = new ByteAllowance(settings.queueBytes());
+        for (Flow flow : Flow.values()) {
+            if (flow.live()) {
+                var traffic = new TrafficClass(clock, node.roster().shards(), gateways, settings.retryShare());
+                var admission = new FlowAdmission(node, clock, reception, traffic, queueMemory, metrics);
+                flows.put(flow, admission);
+                metrics.watch(flow, admission);
+            }
+        }
         staleWork = new StaleWorkFilter(loop);
     }
 
@@ -71,7 +75,7 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void dismissed(Flow flow, long arrivedAt) {
         metrics.dismissed(flow);
-        reception.dismissed(arrivedAt);
+        reception.dismissed(arrivedAt, flow.ordinal());
         if (loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
             pricing.dismissed(flow);
         }
@@ -86,16 +90,36 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
+    public void whenReady(Runnable ready) {
+        copy.fetch(ready);
+    }
+
+    @Override
+    public void linkAlive() {
+        hold.linkAlive();
+    }
+
+    @Override
     public boolean turnAway(Head head, Consumer<Verdict> done) {
         long now = loop.nanos();
-        boolean late = head.workDeadline().expiredAt(now) || staleWork.wouldDrop(now - head.arrivedAt());
-        Reply refusal = late ? OVERLOADED : pricing.turnAway(head.flow(), head.shard());
-        if (refusal != null) {
-            clock.stopAt(now);
-            receive(head, now, done, (_, _, _, end) -> end.accept(refusal));
-            clock.release();
+        FlowAdmission flow = requireNonNull(flows.get(head.flow()));
+        boolean expired = head.workDeadline().expiredAt(now);
+        boolean stale = staleWork.wouldDrop(now - head.arrivedAt());
+        if (!expired && flow.willWait(head, stale)) {
+            return false;
         }
-        return refusal != null;
+        if (expired || stale) {
+            flow.refuse(head, flow.recognise(head), expired ? Cause.EXPIRED : Cause.OVERLOADED, done);
+            return true;
+        }
+        if (pricing.turnAway(head.flow(), head.shard()) instanceof Reply.Refused(Cause cause)
+                && !flow.mayWait(head, cause)) {
+            clock.stopAt(now);
+            flow.refuseAtRoute(head, flow.recognise(head), cause, done);
+            clock.release();
+            return true;
+        }
+        return false;
     }
 
     @Override
@@ -103,62 +127,15 @@ public final class CoordinatedEdge implements Edge {
         Head head = attempt.head();
         long now = loop.nanos();
         clock.stopAt(now);
-        receive(head, now, done, (visit, probe, path, end) -> {
-            var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
-            var context = new CallContext(
-                    head.flow(),
-                    head.workDeadline(),
-                    CallContext.refuseByFor(head.arrivedAt()),
-                    attempt.trace(),
-                    visit != Visit.FIRST,
-                    probe,
-                    new Feedback(),
-                    claim);
-            observer.started(WorkObserver.Work.HANDLER, context, now);
-            pricing.call(new Call(context, head.shard(), attempt.request().toByteArray()), reply -> {
-                path.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
-                if (visit == Visit.FIRST && reply instanceof Reply.Answer answer) {
-                    path.observeAnswer(Replays.is(answer));
-                }
-                end.accept(reply);
-            });
-        });
+        FlowAdmission flow = requireNonNull(flows.get(head.flow()));
+        Job job = Job.of(attempt, flow.recognise(head), done);
+        if (head.workDeadline().expiredAt(now)) {
+            flow.refuse(job, Cause.EXPIRED);
+        } else if (staleWork.shouldDrop(now - head.arrivedAt())) {
+            flow.submitStale(job);
+        } else {
+            flow.submit(job);
+        }
         clock.release();
-    }
-
-    private void receive(Head attempt, long now, Consumer<Verdict> done, Onward onward) {
-        Flow flow = attempt.flow();
-        RetryPath path = paths.of(flow, attempt.shard());
-        Visit visit = reception.recognise(attempt, path);
-        metrics.arrived(flow, visit);
-        Consumer<Reply> end = reply -> finish(flow, seeOff(attempt, visit, path, reply), done);
-        if (attempt.workDeadline().expiredAt(now)) {
-            end.accept(new Reply.Refused(Cause.EXPIRED));
-            return;
-        }
-        if (staleWork.shouldDrop(now - attempt.arrivedAt())) {
-            end.accept(OVERLOADED);
-            return;
-        }
-        path.observeWait(now - attempt.arrivedAt());
-        Reception.Entry entry = reception.admit(attempt, visit, path);
-        if (entry == Reception.Entry.REFUSED) {
-            end.accept(new Reply.Refused(Cause.RETRY_BUDGET));
-            return;
-        }
-        onward.go(visit, entry == Reception.Entry.AS_PROBE, path, end);
-    }
-
-    private Verdict seeOff(Arrival attempt, Visit visit, RetryPath path, Reply reply) {
-        if (reply instanceof Reply.Answer) {
-            reception.answered(attempt, visit);
-            return new Verdict(reply, 0, null);
-        }
-        return new Verdict(reply, reception.seeOff(attempt, visit, path));
-    }
-
-    private void finish(Flow flow, Verdict verdict, Consumer<Verdict> done) {
-        metrics.ended(flow, verdict);
-        done.accept(verdict);
     }
 }

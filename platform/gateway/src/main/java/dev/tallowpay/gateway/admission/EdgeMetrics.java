@@ -1,6 +1,5 @@
 package dev.tallowpay.gateway.admission;
 
-import dev.tallowpay.overload.RetryPath;
 import dev.tallowpay.overload.Visit;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Counters;
@@ -20,7 +19,8 @@ final class EdgeMetrics {
     private final @Nullable CounterDataPoint[][] refusals =
             new CounterDataPoint[Flow.values().length][Cause.values().length];
     private final CounterDataPoint[] booked = new CounterDataPoint[Flow.values().length];
-    private final GaugeTable<RetryPath> paths;
+    private final CounterDataPoint[] queued = new CounterDataPoint[Flow.values().length];
+    private final GaugeTable<FlowAdmission> flows;
 
     EdgeMetrics(PrometheusRegistry registry) {
         Counter arrivals = Counters.register(
@@ -44,9 +44,12 @@ final class EdgeMetrics {
                 "outcome",
                 "cause");
         Counter tickets = Counters.register(registry, "tallowpay_edge_tickets_total", "Retries booked.", "flow");
+        Counter waits =
+                Counters.register(registry, "tallowpay_edge_queued_total", "Attempts that had to wait.", "flow");
         for (Flow flow : Flow.values()) {
             if (flow.live()) {
                 booked[flow.ordinal()] = tickets.labelValues(flow.label());
+                queued[flow.ordinal()] = waits.labelValues(flow.label());
             }
         }
         greetings = Counters.register(
@@ -56,15 +59,23 @@ final class EdgeMetrics {
                 "room");
         greetings.initLabelValues("yes");
         greetings.initLabelValues("no");
-        paths = new GaugeTable<>(registry, "flow", "shard");
-        paths.gauge(
+        flows = new GaugeTable<>(registry, "flow");
+        flows.gauge(
                 "tallowpay_edge_retry_share_ratio",
                 "Retries per first attempt that every tier on the path allows.",
-                RetryPath::share);
-        paths.gauge(
+                flow -> flow.traffic().share());
+        flows.gauge(
                 "tallowpay_edge_booked_ahead_seconds",
                 "How far ahead the appointment book is full.",
-                path -> path.backlogNanos() / 1e9);
+                flow -> flow.traffic().bookedAheadNanos() / 1e9);
+        flows.gauge(
+                "tallowpay_edge_queue_length",
+                "Attempts that are waiting.",
+                flow -> flow.backlog().size());
+        flows.gauge(
+                "tallowpay_edge_queue_wait_seconds",
+                "How long the oldest of them has waited.",
+                flow -> flow.backlog().oldestNanos() / 1e9);
     }
 
     void arrived(Flow flow, Visit visit) {
@@ -101,7 +112,11 @@ final class EdgeMetrics {
         return series;
     }
 
-    void watch(Flow flow, int shard, RetryPath path) {
-        paths.watch(path, flow.label(), Integer.toString(shard));
+    void queued(Flow flow) {
+        queued[flow.ordinal()].inc();
+    }
+
+    void watch(Flow flow, FlowAdmission admission) {
+        flows.watch(admission, flow.label());
     }
 }

@@ -25,4 +25,9 @@ public record Head(
         int number,
         long patienceNanos,
         @Nullable String ticket)
-        implements Arrival {}
+        implements Arrival {
+    @Override
+    public int kind() {
+        return flow.ordinal();
+    }
+}

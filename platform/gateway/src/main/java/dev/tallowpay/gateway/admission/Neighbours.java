@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 final class Neighbours {
     /** The first byte of a message. */
     enum Topic {
-        INTENTIONS,
-        INTENTIONS_TO_PASS_ON,
+        REFUSALS,
+        REFUSALS_TO_PASS_ON,
+        PART_WANTED,
+        PART,
         TRAFFIC
     }
 

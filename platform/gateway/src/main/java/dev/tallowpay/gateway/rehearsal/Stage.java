@@ -5,8 +5,8 @@ import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.Head;
-import dev.tallowpay.gateway.admission.RateMemory;
 import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
@@ -89,7 +89,7 @@ final class Stage implements AutoCloseable {
     }
 
     private Edge edge() {
-        var edge = new CoordinatedEdge(gateway, RetryBudget.MAX_SHARE, RateMemory.NONE);
+        var edge = new CoordinatedEdge(gateway, EdgeSettings.fresh(new byte[32]));
         return new Edge() {
             @Override
             public void submit(Attempt attempt, Consumer<Verdict> done) {

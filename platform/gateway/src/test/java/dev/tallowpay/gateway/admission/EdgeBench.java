@@ -6,6 +6,7 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
@@ -25,7 +26,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,6 +52,7 @@ final class EdgeBench {
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
     private final Roster roster;
+    private boolean guarded;
 
     EdgeBench(int count) {
         this(count, 1);
@@ -141,6 +145,11 @@ final class EdgeBench {
         return edges.get(gateway);
     }
 
+    /** Puts the product's concurrency limit and stall detector in front of {@link #pricing}, on every route. */
+    void guardRoutes() {
+        guarded = true;
+    }
+
     void pause(int index) {
         gateways.get(index).freeze();
     }
@@ -180,6 +189,7 @@ final class EdgeBench {
         private double savedRate;
         private long savedAt;
         private final Peer self;
+        private final CoordinatedPolicy policy = new CoordinatedPolicy();
         private final PrometheusRegistry metrics = new PrometheusRegistry();
         private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
 
@@ -189,7 +199,7 @@ final class EdgeBench {
         }
 
         Edge start() {
-            return new CoordinatedEdge(this, RetryBudget.MAX_SHARE, this);
+            return new CoordinatedEdge(this, new EdgeSettings(RetryBudget.MAX_SHARE, this, new byte[32], 0, 1L << 30));
         }
 
         @Override
@@ -207,15 +217,23 @@ final class EdgeBench {
 
         @Override
         public Service dependency(Tier tier) {
+            Service wire = (call, done) -> pricing.call(call, reply -> run(() -> done.accept(reply)));
+            Map<Integer, Service> routes = new HashMap<>();
             return new Service() {
                 @Override
                 public void call(Call call, Consumer<Reply> done) {
-                    pricing.call(call, reply -> run(() -> done.accept(reply)));
+                    (guarded ? route(call.context().flow(), call.shard()) : wire).call(call, done);
                 }
 
                 @Override
                 public @Nullable Reply turnAway(Flow flow, int shard) {
-                    return pricing.turnAway(flow, shard);
+                    return (guarded ? route(flow, shard) : pricing).turnAway(flow, shard);
+                }
+
+                private Service route(Flow flow, int shard) {
+                    return routes.computeIfAbsent(
+                            flow.ordinal() * roster.shards() + shard,
+                            _ -> policy.outbound(Gateway.this, tier, flow, shard, wire));
                 }
             };
         }

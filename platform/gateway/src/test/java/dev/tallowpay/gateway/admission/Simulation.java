@@ -15,7 +15,6 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -64,7 +63,6 @@ final class Simulation {
     private static final long GREETING_TAKES = 100 * MILLI;
     private static final long[] TCP_SENDS = {0, 200 * MILLI, 600 * MILLI, 1400 * MILLI};
     private static final int FOREIGN_RETRIES = 4;
-    private static final int STEPS_PER_S = 10;
     private static final Reply ANSWER = new Reply.Answer(new byte[0]);
 
     private final Load load;
@@ -73,12 +71,12 @@ final class Simulation {
     private final EdgeBench bench;
     private final Trickle capacity;
     private final double lastEndS;
-    private final int steps;
-    private final int[] organic;
-    private final int[] ourOrganic;
-    private final int[] ourAttempts;
-    private final int[] passedOn;
-    private final int[] greetings;
+    private final int seconds;
+    private final Windows organic = new Windows();
+    private final Windows ourOrganic = new Windows();
+    private final Windows ourAttempts = new Windows();
+    private final Windows passedOn = new Windows();
+    private final Windows greetings = new Windows();
     private int hit;
     private int finished;
     private long waited;
@@ -92,27 +90,21 @@ final class Simulation {
         bench = new EdgeBench(load.gateways, load.shards);
         capacity = new Trickle(1.5 * load.perSecond, 0.05 * load.perSecond, 0);
         lastEndS = mishaps.stream().mapToDouble(Mishap::toS).max().orElseThrow();
-        steps = STEPS_PER_S * ((int) lastEndS + load.patienceS + 3);
-        organic = new int[steps + 1];
-        ourOrganic = new int[steps + 1];
-        ourAttempts = new int[steps + 1];
-        passedOn = new int[steps + 1];
-        greetings = new int[steps + 1];
+        seconds = (int) lastEndS + load.patienceS + 3;
     }
 
     Figures run() {
         bench.pricing = this::serve;
         mishaps.forEach(this::schedule);
         arrive();
-        bench.runUntil(steps * SECOND / STEPS_PER_S);
-        double calmPerStep =
-                Arrays.stream(ourOrganic, 0, CALM_S * STEPS_PER_S).average().orElseThrow();
+        bench.runUntil(seconds * SECOND);
+        double calm = ourOrganic.perSecond(0, CALM_S);
         return new Figures(
-                worstWindow(ourAttempts, ourOrganic, calmPerStep),
-                worstWindow(passedOn, organic, 0),
+                ourAttempts.worstOver(ourOrganic, calm),
+                passedOn.worstOver(organic, 0),
                 (double) finished / hit,
                 (double) waited / finished / SECOND,
-                worstWindow(greetings, ourOrganic, calmPerStep),
+                greetings.worstOver(ourOrganic, calm),
                 (double) servedAfterwards / afterwards);
     }
 
@@ -131,11 +123,11 @@ final class Simulation {
     private void arrive() {
         int perSecond = load.perSecond * (active(Kind.OVERLOAD, 0, bench.nanos()) == null ? 1 : 3);
         bench.at(bench.nanos() + (long) (random.nextExponential() * SECOND / perSecond), () -> {
-            count(organic);
+            organic.count(bench.nanos());
             if (random.nextDouble() < load.foreignShare) {
                 sendForeign(random.nextLong(), 0);
             } else {
-                count(ourOrganic);
+                ourOrganic.count(bench.nanos());
                 new Device().send();
             }
             arrive();
@@ -149,7 +141,7 @@ final class Simulation {
             done.accept(new Reply.Refused(Cause.STALLED));
             return;
         }
-        count(passedOn);
+        passedOn.count(bench.nanos());
         if (stall != null) {
             bench.at(call.context().deadline().nanos(), () -> done.accept(new Reply.Unknown(Cause.EXPIRED)));
             return;
@@ -207,28 +199,6 @@ final class Simulation {
         return null;
     }
 
-    private void count(int[] byStep) {
-        byStep[(int) (bench.nanos() * STEPS_PER_S / SECOND)]++;
-    }
-
-    /** Over windows of a second, widened to hold 1,000 organic calls. */
-    private double worstWindow(int[] attempts, int[] calls, double leastPerStep) {
-        double worst = 0;
-        for (int from = 0; from < steps; from++) {
-            int sent = 0;
-            int base = 0;
-            for (int to = from; to < steps; to++) {
-                sent += attempts[to];
-                base += calls[to];
-                if (to + 1 - from >= STEPS_PER_S && base >= 1000) {
-                    worst = Math.max(worst, sent / Math.max(base, leastPerStep * (to + 1 - from)));
-                    break;
-                }
-            }
-        }
-        return worst;
-    }
-
     /** One call of our own client. */
     private final class Device {
         private final long key = random.nextLong();
@@ -253,7 +223,7 @@ final class Simulation {
                 next(intention.unreachable(now, random));
                 return;
             }
-            count(ourAttempts);
+            ourAttempts.count(bench.nanos());
             new Exchange(
                             key,
                             intention.number(),
@@ -275,7 +245,7 @@ final class Simulation {
         }
 
         private void greet(int gateway) {
-            count(greetings);
+            greetings.count(bench.nanos());
             Consumer<Welcome> end = welcome -> next(intention.greeted(welcome, bench.nanos(), random));
             if (!repliesToSurvey(gateway, bench.nanos())) {
                 bench.at(bench.nanos() + Survey.REPLY_WITHIN_NANOS, () -> end.accept(Welcome.NONE));

@@ -72,7 +72,7 @@ class WakingTest {
     })
     void aBacklogIsEndedWithoutABurstAndOnlyWhatIsAppliedWasPassedOn(
             Protocol protocol, int connections, int requestsEach, boolean connectedBefore) throws Exception {
-        List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, connectedBefore, 30_000, 300);
+        List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, connectedBefore, 10_000, 300);
 
         assertThat(passedOn).hasSizeLessThanOrEqualTo(32).noneMatch(key -> key.startsWith("300-"));
         assertThat(answers)
@@ -85,6 +85,18 @@ class WakingTest {
                 .allSatisfy(answer -> assertThat(answer.headers())
                         .containsEntry("outcome", "refused")
                         .containsKey("retry-after-ms"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HTTP_2,20,64", "HTTP_1,200,1"})
+    void ofABacklogThoseWhoCanWaitOutAStallAreAllServed(Protocol protocol, int connections, int requestsEach) throws Exception {
+        List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, true, 30_000, 300);
+
+        assertThat(passedOn).hasSize(connections * requestsEach / 2).allMatch(key -> key.startsWith("30000-"));
+        assertThat(answers)
+                .filteredOn(answer -> answer.status() == 201)
+                .extracting(answer -> answer.json().path("order_id").asText())
+                .containsExactlyInAnyOrderElementsOf(passedOn);
     }
 
     /** The requests take the deadlines in turn, and have theirs at the start of their keys. */

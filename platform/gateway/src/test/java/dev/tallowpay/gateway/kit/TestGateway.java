@@ -10,12 +10,11 @@ import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.CoordinatedEdge;
 import dev.tallowpay.gateway.admission.Edge;
-import dev.tallowpay.gateway.admission.RateMemory;
+import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.IoThreads;
-import dev.tallowpay.overload.RetryBudget;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
@@ -79,7 +78,7 @@ public final class TestGateway implements AutoCloseable {
     /** With the product's own edge. */
     public static TestGateway inFrontOf(RpcNode pricing) {
         return new TestGateway(
-                node -> new CoordinatedEdge(node, RetryBudget.MAX_SHARE, RateMemory.NONE),
+                node -> new CoordinatedEdge(node, EdgeSettings.fresh(Call.TOKEN_KEY)),
                 pricing.address(),
                 HttpLimits.DEFAULT,
                 IoThreads.NONE,

@@ -2,8 +2,7 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.admission.Neighbours.Topic;
 import dev.tallowpay.overload.Clock;
-import dev.tallowpay.overload.IntentionSet;
-import dev.tallowpay.overload.RecentHashes;
+import dev.tallowpay.overload.RefusedKeys;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Peer;
 import java.nio.ByteBuffer;
@@ -11,14 +10,15 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The intentions that any gateway has lately left without an answer, by which an unmarked retry is
- * recognised wherever it lands. While all is well the set is empty and nothing is sent.
+ * Keeps every gateway's {@link RefusedKeys} the same, so that a retry is recognised, and its slot honoured, wherever it
+ * lands. While all is well the table is empty and nothing is sent.
  *
  * <p>News goes along the origin's row, and from there down each column. A lost digest lets one retry
  * pass as new.
  */
-final class UnansweredIntentions implements IntentionSet {
-    private static final int REMEMBERED = 1 << 20;
+final class RefusalGossip {
+    static final int REMEMBERED = 1 << 20;
+
     private static final Duration GATHER = Duration.ofMillis(20);
 
     /** News gathers that long for each so many gateways, or passing it round would take more CPU than the requests. */
@@ -29,52 +29,37 @@ final class UnansweredIntentions implements IntentionSet {
     private final Loop loop;
     private final Neighbours neighbours;
     private final Duration gather;
-    private final RecentHashes hashes;
+    private final RefusedKeys keys;
     private final Digest alongRow;
     private final Digest downColumn;
 
-    UnansweredIntentions(Loop loop, Clock clock, Neighbours neighbours) {
+    RefusalGossip(Loop loop, Clock clock, Neighbours neighbours) {
         this.loop = loop;
         this.neighbours = neighbours;
         int gateways = (neighbours.row().size() + 1) * (neighbours.column().size() + 1);
         gather = GATHER.multipliedBy(Math.max(1, gateways / GATEWAYS_PER_GATHER));
-        hashes = new RecentHashes(REMEMBERED, clock);
-        alongRow = new Digest(Topic.INTENTIONS_TO_PASS_ON, neighbours.oneInEachColumn(), neighbours.rowPhase());
-        downColumn = new Digest(Topic.INTENTIONS, neighbours.column(), neighbours.columnPhase());
-        neighbours.listen(Topic.INTENTIONS_TO_PASS_ON, (from, digest) -> receive(digest, true));
-        neighbours.listen(Topic.INTENTIONS, (from, digest) -> receive(digest, false));
+        alongRow = new Digest(Topic.REFUSALS_TO_PASS_ON, neighbours.oneInEachColumn(), neighbours.rowPhase());
+        downColumn = new Digest(Topic.REFUSALS, neighbours.column(), neighbours.columnPhase());
+        keys = new RefusedKeys(REMEMBERED, clock, this::spread);
+        neighbours.listen(Topic.REFUSALS, (_, digest) -> RefusalRecords.read(digest, keys::learn));
+        neighbours.listen(Topic.REFUSALS_TO_PASS_ON, (_, digest) -> RefusalRecords.read(digest, this::passOn));
     }
 
-    @Override
-    public boolean contains(long intention) {
-        return hashes.contains(intention);
+    RefusedKeys keys() {
+        return keys;
     }
 
-    @Override
-    public void add(long intention) {
-        if (!hashes.contains(intention)) {
-            alongRow.add(intention);
-            downColumn.add(intention);
-        }
-        hashes.add(intention);
+    private void spread(long intention, boolean booked, long atNanos) {
+        alongRow.add(intention, booked, atNanos);
+        downColumn.add(intention, booked, atNanos);
     }
 
-    @Override
-    public void remove(long intention) {
-        hashes.remove(intention);
+    private void passOn(long intention, boolean booked, long atNanos) {
+        keys.learn(intention, booked, atNanos);
+        downColumn.add(intention, booked, atNanos);
     }
 
-    private void receive(ByteBuffer digest, boolean passOn) {
-        while (digest.hasRemaining()) {
-            long intention = digest.getLong();
-            hashes.add(intention);
-            if (passOn) {
-                downColumn.add(intention);
-            }
-        }
-    }
-
-    /** The hashes gathered since the last message to some neighbours. */
+    /** The refusals gathered since the last message to some neighbours. */
     private final class Digest {
         private final Topic topic;
         private final List<Peer> readers;
@@ -88,17 +73,18 @@ final class UnansweredIntentions implements IntentionSet {
             send(); // Opens the links before they are needed.
         }
 
-        void add(long intention) {
+        void add(long intention, boolean booked, long atNanos) {
             if (readers.isEmpty()) {
                 return;
             }
-            if (!gathered.hasRemaining()) {
+            if (gathered.remaining() < RefusalRecords.BYTES) {
                 send();
             }
             if (gathered.position() == 0) {
                 loop.atNextBeat(gather, phase, this::send);
             }
-            gathered.putLong(intention);
+            // It may wait that long here, and a caller who is on time must not seem early.
+            RefusalRecords.write(gathered, intention, booked, atNanos - gather.toNanos());
         }
 
         private void send() {

@@ -1,0 +1,155 @@
+package dev.tallowpay.overload;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The intentions that were lately left without an answer, each with the slot that it was given, if any. This is how a
+ * retry is recognised, and found to be on time, whatever its headers say.
+ *
+ * <p>It keeps well-mixed 64-bit hashes in fixed memory, until 90 s after their slot or refusal. When full it forgets the
+ * oldest. The hash 0 stands for a request that has no identity, and is never kept. Not thread-safe.
+ */
+public final class RefusedKeys {
+    /** Hears of one intention. */
+    @FunctionalInterface
+    public interface Listener {
+        /**
+         * It was refused, here or elsewhere.
+         *
+         * @param booked whether it holds a slot
+         * @param atNanos the slot, or else the refusal, counted from now
+         */
+        void refused(long intention, boolean booked, long atNanos);
+    }
+
+    /** Callers are taken to have given up by then. */
+    private static final long LIFETIME_MILLIS = Duration.ofSeconds(90).toMillis();
+
+    private static final int WAYS = 4;
+    private static final int TIME_BITS = 27;
+    private static final long BOOKED = 1L << TIME_BITS;
+    private static final long FINGERPRINT = -2 * BOOKED;
+
+    private final Clock clock;
+    private final Listener others;
+
+    /** Each entry is the top of a hash, {@link #BOOKED} and a time in milliseconds; zero is empty. */
+    private final long[] entries;
+
+    /** For a server that stands alone. */
+    public RefusedKeys(int capacity, Clock clock) {
+        this(capacity, clock, (intention, booked, atNanos) -> {});
+    }
+
+    /**
+     * @param capacity a power of two; each entry takes eight bytes
+     * @param others hears what other servers must {@link #learn}
+     */
+    public RefusedKeys(int capacity, Clock clock, Listener others) {
+        if (capacity < WAYS || Integer.bitCount(capacity) != 1) {
+            throw new IllegalArgumentException("capacity must be a power of two, at least " + WAYS + ": " + capacity);
+        }
+        this.clock = clock;
+        this.others = others;
+        this.entries = new long[capacity];
+    }
+
+    /** Notes a refusal here, and the wait for its slot if it got one. */
+    public void add(long intention, OptionalLong slot) {
+        boolean news = slot.isPresent() || !contains(intention);
+        learn(intention, slot.isPresent(), slot.orElse(0));
+        if (news) {
+            others.refused(intention, slot.isPresent(), slot.orElse(0));
+        }
+    }
+
+    /** Notes what a {@link Listener} heard, and tells nobody. */
+    public void learn(long intention, boolean booked, long atNanos) {
+        if (intention == 0) {
+            return;
+        }
+        long now = nowMillis();
+        int first = bucket(intention);
+        int victim = first;
+        for (int i = first; i < first + WAYS; i++) {
+            if (matches(entries[i], intention)) {
+                victim = i;
+                break;
+            }
+            if (ageMillis(entries[i], now) > ageMillis(entries[victim], now)) {
+                victim = i;
+            }
+        }
+        long at = now + TimeUnit.NANOSECONDS.toMillis(atNanos);
+        entries[victim] = (intention & FINGERPRINT) | (booked ? BOOKED : 0) | (at & (BOOKED - 1));
+    }
+
+    public boolean contains(long intention) {
+        return find(intention) >= 0;
+    }
+
+    /** How long it is until the slot that this intention holds; negative once that has passed. */
+    public OptionalLong slot(long intention) {
+        int at = find(intention);
+        return at < 0 || (entries[at] & BOOKED) == 0 ? OptionalLong.empty() : OptionalLong.of(atNanos(entries[at]));
+    }
+
+    /** The intention has used its slot. */
+    public void vacate(long intention) {
+        int at = find(intention);
+        if (at >= 0) {
+            entries[at] &= ~BOOKED;
+        }
+    }
+
+    public void remove(long intention) {
+        int at = find(intention);
+        if (at >= 0) {
+            entries[at] = 0;
+        }
+    }
+
+    /** Tells one of so many parts of the contents, in hashes that are good for a table of the same capacity. */
+    public void list(int part, int parts, Listener listener) {
+        long now = nowMillis();
+        for (int i = entries.length / parts * part; i < entries.length / parts * (part + 1); i++) {
+            if (ageMillis(entries[i], now) <= LIFETIME_MILLIS) {
+                listener.refused((entries[i] & FINGERPRINT) | i, (entries[i] & BOOKED) != 0, atNanos(entries[i]));
+            }
+        }
+    }
+
+    private int find(long intention) {
+        int first = bucket(intention);
+        for (int i = first; i < first + WAYS; i++) {
+            if (matches(entries[i], intention)) {
+                return ageMillis(entries[i], nowMillis()) <= LIFETIME_MILLIS ? i : -1;
+            }
+        }
+        return -1;
+    }
+
+    private int bucket(long intention) {
+        return (int) intention & (entries.length - WAYS);
+    }
+
+    private long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanos());
+    }
+
+    private long atNanos(long entry) {
+        return TimeUnit.MILLISECONDS.toNanos(-ageMillis(entry, nowMillis()));
+    }
+
+    private static boolean matches(long entry, long intention) {
+        return entry != 0 && ((entry ^ intention) & FINGERPRINT) == 0;
+    }
+
+    /** Times wrap, so one that lies further ahead than any slot can is long past. */
+    private static long ageMillis(long entry, long nowMillis) {
+        long horizon = AppointmentBook.HORIZON.toMillis();
+        return entry == 0 ? Long.MAX_VALUE : ((nowMillis + horizon - entry) & (BOOKED - 1)) - horizon;
+    }
+}

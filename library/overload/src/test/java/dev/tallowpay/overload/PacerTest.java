@@ -1,0 +1,99 @@
+package dev.tallowpay.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** A pacer in front of a link that may hold calls up, with more retries on offer than it can ever release. */
+class PacerTest {
+    private static final int SECONDS = 20;
+    private static final int STEPS_PER_S = 100;
+    private static final double LATENCY = 0.01;
+
+    private final Timeline time = new Timeline();
+    private final Pacer pacer = new Pacer(time, 1);
+    private final int[] firsts = new int[2 * SECONDS * STEPS_PER_S];
+    private final int[] landed = new int[firsts.length];
+    private int inFlight;
+    private int released;
+
+    /** The rate jumps at random, retries come in any mix, and the link holds calls for up to 170 ms at a time. */
+    @Property(seed = "13", tries = 60)
+    void noWindowBehindItPassesTheBound(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        double base = random.nextDouble(4000, 12_000);
+        double[] rates = random.doubles(SECONDS + 1, 1, 1.5).map(x -> x * base).toArray();
+        double[] holds = random.doubles(SECONDS + 1, -0.1, 0.17).toArray();
+        double[] holdsFrom = random.doubles(SECONDS + 1, 0, 0.8).toArray();
+        DoubleUnaryOperator landsAt = t -> {
+            int second = (int) t;
+            double from = second + holdsFrom[second];
+            return second >= 3 && t >= from ? Math.max(t, from + holds[second]) : t;
+        };
+        run(t -> rates[(int) t], landsAt, random.nextDouble(), random);
+
+        for (int from = 0; from < (SECONDS - 1) * STEPS_PER_S; from++) {
+            assertThat(inSecond(landed, from))
+                    .as("the window from step %d", from)
+                    .isLessThanOrEqualTo((int) (1.2 * inSecond(firsts, from)));
+        }
+    }
+
+    @Test
+    void whileNothingIsOverdueTheSpareIsUsed() {
+        run(t -> 5000, t -> t, 1, new SplittableRandom(1));
+
+        assertThat(released / (5000.0 * SECONDS)).isBetween(0.167, 0.18);
+    }
+
+    @Test
+    void aLinkThatStaysSlowBecomesTheUsualOne() {
+        time.after(4, () -> released = 0);
+        time.after(17, () -> {
+            assertThat(released).isZero();
+        });
+        run(t -> 5000, t -> t < 3 ? t : t + 0.4, 0, new SplittableRandom(1));
+
+        assertThat(released).isPositive();
+    }
+
+    private void run(
+            DoubleUnaryOperator perSecond, DoubleUnaryOperator landsAt, double booked, SplittableRandom random) {
+        time.arrivals(perSecond, random, () -> {
+            firsts[step(time.seconds())]++;
+            pacer.earn(RetryBudget.MAX_SHARE, 0, inFlight);
+            send(landsAt);
+        });
+        time.arrivals(perSecond, random, () -> {
+            if (random.nextDouble() < booked ? pacer.releasesBooked() : pacer.releasesSpare()) {
+                released++;
+                send(landsAt);
+            }
+        });
+        time.runUntil(SECONDS);
+    }
+
+    private void send(DoubleUnaryOperator landsAt) {
+        double lands = landsAt.applyAsDouble(time.seconds());
+        double latency = lands + LATENCY - time.seconds();
+        landed[step(lands)]++;
+        inFlight++;
+        time.after(latency, () -> {
+            inFlight--;
+            pacer.answered((long) (latency * 1e9));
+        });
+    }
+
+    private static int step(double seconds) {
+        return (int) (seconds * STEPS_PER_S);
+    }
+
+    private static int inSecond(int[] steps, int from) {
+        return Arrays.stream(steps, from, from + STEPS_PER_S).sum();
+    }
+}

@@ -1,0 +1,215 @@
+package dev.tallowpay.gateway.admission;
+
+import dev.tallowpay.overload.ByteAllowance;
+import dev.tallowpay.overload.Claim;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Reception;
+import dev.tallowpay.overload.TrafficClass;
+import dev.tallowpay.overload.Visit;
+import dev.tallowpay.overload.WaitQueue;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Feedback;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.WorkObserver;
+import java.util.function.Consumer;
+
+/**
+ * One flow's way through a gateway. An attempt is sent if the pacer pays for it and its shard's limit has room. If not,
+ * it waits in the {@link Backlog} or is refused at once, with a time to return.
+ */
+final class FlowAdmission implements Backlog.Outlet {
+    private final Clock clock;
+    private final WorkObserver observer;
+    private final Service pricing;
+    private final Reception reception;
+    private final TrafficClass traffic;
+    private final EdgeMetrics metrics;
+    private final Backlog backlog;
+    private int inFlight;
+
+    FlowAdmission(
+            Node node,
+            Clock clock,
+            Reception reception,
+            TrafficClass traffic,
+            ByteAllowance queueMemory,
+            EdgeMetrics metrics) {
+        this.clock = clock;
+        this.observer = node.observer();
+        this.pricing = node.dependency(Tier.PRICING);
+        this.reception = reception;
+        this.traffic = traffic;
+        this.metrics = metrics;
+        this.backlog = new Backlog(node.loop(), clock, node.roster().shards(), queueMemory, this);
+    }
+
+    Backlog backlog() {
+        return backlog;
+    }
+
+    TrafficClass traffic() {
+        return traffic;
+    }
+
+    Visit recognise(Head head) {
+        Visit visit = reception.recognise(head, traffic);
+        metrics.arrived(head.flow(), visit);
+        return visit;
+    }
+
+    /** Whether an attempt will be offered a place in the backlog, whatever its route says. */
+    boolean willWait(Head head, boolean stale) {
+        return WaitQueue.isPatient(head) && (stale || backlog.occupied(head.shard()));
+    }
+
+    /** Whether it will be, if its route refuses it for this cause. */
+    boolean mayWait(Head head, Cause cause) {
+        return WaitQueue.isPatient(head) && Backlog.closes(cause);
+    }
+
+    /** For an attempt whose route has no room. A first attempt earns its spare all the same. */
+    void refuseAtRoute(Head head, Visit visit, Cause cause, Consumer<Verdict> done) {
+        boolean paid = reception.admit(head, visit, traffic, inFlight) != Reception.Entry.REFUSED;
+        refuse(head, visit, paid ? cause : Cause.RETRY_BUDGET, done);
+    }
+
+    void submit(Job job) {
+        Head head = job.head();
+        boolean first = job.visit() == Visit.FIRST;
+        WaitQueue.Offer offer = willWait(head, false) ? offer(job) : WaitQueue.Offer.CANNOT_WAIT;
+        if (offer == WaitQueue.Offer.CANNOT_WAIT) {
+            Reception.Entry entry = reception.admit(head, job.visit(), traffic, inFlight);
+            if (entry == Reception.Entry.REFUSED) {
+                refuse(job, Cause.RETRY_BUDGET);
+            } else {
+                var context = context(
+                        job,
+                        CallContext.refuseByFor(head.arrivedAt()),
+                        !first,
+                        entry == Reception.Entry.AS_PROBE,
+                        job.claim());
+                call(job, context, head.arrivedAt(), cause -> waitOrRefuse(job, cause));
+            }
+        } else {
+            refuseUnless(offer, job);
+            // The send that it earns goes to whoever has waited longest.
+            if (first && reception.admit(head, Visit.FIRST, traffic, inFlight) == Reception.Entry.ADMITTED) {
+                backlog.releaseOne(head.shard());
+            }
+        }
+        if (first) {
+            backlog.releaseSpare();
+        }
+    }
+
+    /** For an attempt that waited through a pause of this gateway. Its second is over, so it earns nothing. */
+    void submitStale(Job job) {
+        if (!waitsAtClosedPath(job)) {
+            refuse(job, Cause.OVERLOADED);
+        }
+    }
+
+    private void waitOrRefuse(Job job, Cause cause) {
+        if (!(Backlog.closes(cause) && waitsAtClosedPath(job))) {
+            refuse(job, cause);
+        }
+    }
+
+    private boolean waitsAtClosedPath(Job job) {
+        if (!WaitQueue.isPatient(job.head())) {
+            return false;
+        }
+        backlog.pathClosed(job.head().shard());
+        return offer(job) == WaitQueue.Offer.WAITS;
+    }
+
+    private WaitQueue.Offer offer(Job job) {
+        WaitQueue.Offer offer = backlog.offer(job, traffic.usualPerSecond());
+        if (offer == WaitQueue.Offer.WAITS) {
+            metrics.queued(job.head().flow());
+            if (backlog.closed(job.head().shard())) {
+                reception.troubled(job.head(), job.visit(), traffic);
+            }
+        }
+        return offer;
+    }
+
+    private void refuseUnless(WaitQueue.Offer offer, Job job) {
+        if (offer != WaitQueue.Offer.WAITS) {
+            refuse(job, offer == WaitQueue.Offer.UNFAIR ? Cause.UNFAIR : Cause.OVERLOADED);
+        }
+    }
+
+    @Override
+    public boolean hasSpare() {
+        return reception.releasesSpare(traffic);
+    }
+
+    @Override
+    public boolean deserted() {
+        return traffic.deserted();
+    }
+
+    /**
+     * The pacer has counted it, so to the tiers below it is no retry, and its fairness was judged when it began to wait. A
+     * trial must come back if it cannot go on. Any other has waited too long for a refusal.
+     */
+    @Override
+    public void release(Job job, boolean spare, boolean trial, Consumer<Cause> refused) {
+        Claim claim = spare ? Claim.SPARE : new Claim(0, 0, job.claim().weight());
+        Deadline refuseBy = trial ? job.deadline() : CallContext.refuseByFor(job.arrivedAt());
+        call(job, context(job, refuseBy, false, false, claim), clock.nanos(), refused);
+    }
+
+    private static CallContext context(Job job, Deadline refuseBy, boolean retry, boolean probe, Claim claim) {
+        return new CallContext(
+                job.head().flow(), job.deadline(), refuseBy, job.trace(), retry, probe, new Feedback(), claim);
+    }
+
+    /** @param readyAt from when it could have been sent */
+    private void call(Job job, CallContext context, long readyAt, Consumer<Cause> refused) {
+        Head head = job.head();
+        observer.started(WorkObserver.Work.HANDLER, context, clock.nanos());
+        inFlight++;
+        pricing.call(new Call(context, head.shard(), job.body()), reply -> {
+            inFlight--;
+            traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
+            switch (reply) {
+                case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
+                case Reply.Refused(Cause cause) -> refused.accept(cause);
+                case Reply.Unknown _ -> seeOff(head, job.visit(), reply, job.done());
+            }
+        });
+    }
+
+    private void answered(Job job, Reply.Answer answer, long latencyNanos) {
+        traffic.pacer().answered(latencyNanos);
+        if (job.visit() == Visit.FIRST) {
+            traffic.observeAnswer(Replays.is(answer));
+        }
+        backlog.pathOpen(job.head().shard());
+        reception.answered(job.head(), job.visit());
+        job.done().accept(new Verdict(answer, 0, null));
+    }
+
+    @Override
+    public void refuse(Job job, Cause cause) {
+        refuse(job.head(), job.visit(), cause, job.done());
+    }
+
+    void refuse(Head head, Visit visit, Cause cause, Consumer<Verdict> done) {
+        seeOff(head, visit, new Reply.Refused(cause), done);
+    }
+
+    private void seeOff(Head head, Visit visit, Reply reply, Consumer<Verdict> done) {
+        var verdict = new Verdict(reply, reception.seeOff(head, visit, traffic));
+        metrics.ended(head.flow(), verdict);
+        done.accept(verdict);
+    }
+}

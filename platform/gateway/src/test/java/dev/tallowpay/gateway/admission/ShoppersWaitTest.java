@@ -1,0 +1,177 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.admission.Shop.Crowd;
+import dev.tallowpay.gateway.admission.Shop.Manner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a stall costs each kind of shopper, in a {@link Shop}. Stalls begin at 10 s. {@code -Dseed=N} draws other arrivals. */
+class ShoppersWaitTest {
+    private static final long SEED = Long.getLong("seed", 1);
+    private static final double RATE = 4000;
+
+    private static Shop shop(int gateways, int shards, double perSecond) {
+        return new Shop(gateways, shards, perSecond / 0.7, SEED);
+    }
+
+    private static void run(Shop shop, int seconds) {
+        shop.bench.runUntil(seconds * SECOND);
+        assertThat(shop.amplification()).as("amplification").isLessThanOrEqualTo(1.2);
+        assertThat(shop.slowRefusals()).as("slow refusals").isLessThan(0.01);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,2,4000,4", "2,2,4000,10", "40,10,8000,4", "160,10,8000,10"})
+    void whoeverCanWaitWaitsLittleLongerThanTheStall(int gateways, int shards, int perSecond, int stallS) {
+        Shop shop = shop(gateways, shards, perSecond);
+        Crowd shoppers = shop.crowd(Manner.WAITING, _ -> perSecond);
+        shop.backend.freeze(shards, 10, 10 + stallS);
+        run(shop, 60);
+
+        assertThat(shoppers.finished(10, 45)).isGreaterThan(0.999);
+        assertThat(shoppers.waitS(0.99, 10, 45)).isLessThan(stallS + (gateways > 2 ? 3 : 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BRIEF,2", "STOCK,2", "BRIEF,40", "STOCK,40"})
+    void whoeverComesBackWhenToldIsServedAtAnyGateway(Manner manner, int gateways) {
+        Shop shop = shop(gateways, 2, RATE);
+        Crowd shoppers = shop.crowd(manner, _ -> RATE);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 45);
+
+        assertThat(shoppers.finished(10, 14)).isGreaterThan(gateways == 2 ? 0.99 : 0.9);
+    }
+
+    @Test
+    void theRudeTakeNoSlotFromThoseWhoObey() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd obedient = shop.crowd(Manner.STOCK, _ -> RATE / 2);
+        shop.crowd(Manner.RUDE, _ -> RATE / 2);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 45);
+
+        assertThat(obedient.finished(10, 14)).isGreaterThan(0.98);
+    }
+
+    @Test
+    void shortDeadlinesPassThoseWhoWait() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd brief = shop.crowd(Manner.BRIEF, _ -> RATE / 2);
+        Crowd waiting = shop.crowd(Manner.WAITING, _ -> RATE / 2);
+        shop.backend.freeze(2, 10, 20);
+        run(shop, 60);
+
+        assertThat(brief.firstTime(20.2, 21)).isGreaterThan(0.99);
+        assertThat(brief.firstTime(21, 55)).isGreaterThan(0.999);
+        assertThat(waiting.finished(10, 45)).isGreaterThan(0.999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 10})
+    void aDeadlineThatBarelyCoversTheWaitIsKeptOrRefusedAtOnce(int stallS) {
+        Shop shop = shop(2, 2, RATE);
+        Crowd shoppers = shop.new Crowd(Manner.WAITING, _ -> RATE, 5, 30, 0);
+        shop.backend.freeze(2, 10, 10 + stallS);
+        run(shop, 60);
+
+        assertThat(shoppers.finished(10 + stallS, 45)).isGreaterThan(0.99);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Manner.class)
+    void oneStalledShardCostsTheOthersNothing(Manner manner) {
+        Shop shop = shop(2, 4, RATE);
+        Crowd shoppers = shop.crowd(manner, _ -> RATE);
+        shop.backend.freeze(1, 10, 14);
+        run(shop, 45);
+
+        assertThat(shoppers.firstTime(10, 14)).isGreaterThan(0.73);
+        assertThat(shoppers.finished(10, 14)).isGreaterThan(0.99);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Manner.class)
+    void growthAfterAStallIsNoStorm(Manner manner) {
+        Shop shop = shop(2, 2, RATE);
+        Crowd shoppers = shop.crowd(manner, t -> t < 12 ? RATE : 1.25 * RATE);
+        shop.backend.freeze(2, 10, 11);
+        run(shop, 40);
+
+        assertThat(shoppers.firstTime(12, 38)).isGreaterThan(0.999);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Manner.class)
+    void theBoundHoldsWhenLoadHalvesOnABacklog(Manner manner) {
+        Shop shop = shop(2, 2, RATE);
+        Crowd shoppers = shop.crowd(manner, t -> t < 17 ? RATE : RATE / 2);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 50);
+
+        assertThat(shoppers.firstTime(15, 35)).isGreaterThan(0.999);
+    }
+
+    @Test
+    void aGatewayThatPausesWithAFullQueueDoesNotTakeItsCallersForGone() {
+        Shop shop = shop(1, 2, RATE);
+        Crowd shoppers = shop.crowd(Manner.WAITING, _ -> RATE);
+        shop.backend.freeze(2, 10, 14);
+        shop.pause(16, 18);
+        run(shop, 45);
+
+        assertThat(shoppers.finished(10, 35)).isGreaterThan(0.999);
+    }
+
+    @Test
+    void aGatewayThatStartsAfterAStallKnowsTheRetries() {
+        Shop shop = shop(2, 2, RATE);
+        shop.startLate(14.5);
+        Crowd shoppers = shop.crowd(Manner.RUDE, _ -> RATE);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 40);
+
+        assertThat(shoppers.firstTime(15, 38)).isGreaterThan(0.999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.1, 3})
+    void lastingOverloadIsRefusedAndNotKeptWaiting(double load) {
+        Shop shop = new Shop(2, 2, RATE, SEED);
+        Crowd shoppers = shop.crowd(Manner.WAITING, t -> t < 12 ? 0.7 * RATE : load * RATE);
+        shop.backend.freeze(2, 10, 11);
+        run(shop, 75);
+
+        assertThat(shop.backend.stored.perSecond(13, 70)).isGreaterThan(0.95 * RATE);
+        assertThat(shoppers.waitS(0.2, 60, 70)).isLessThan(0.3);
+    }
+
+    @Test
+    void aCrowdFillsOnlyItsOwnPartOfTheQueue() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd others = shop.crowd(Manner.WAITING, _ -> RATE / 2);
+        shop.new Crowd(Manner.WAITING, t -> t < 10 ? 0 : 3 * RATE, 30, 30, 0x7a11_5eed_0000_0001L);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 45);
+
+        assertThat(others.firstTime(10.3, 35)).isGreaterThan(0.99);
+        assertThat(others.waitS(0.99, 10.3, 35)).isLessThan(6);
+    }
+
+    @Test
+    void aBatchThatWaitsIsServedThoughNothingFollowsIt() {
+        Shop shop = shop(1, 1, RATE);
+        Crowd batch = shop.crowd(Manner.WAITING, t -> t >= 10.5 && t < 11.5 ? 3000 : 0);
+        shop.backend.freeze(1, 10, 14);
+        shop.bench.runUntil(30 * SECOND);
+
+        assertThat(batch.firstTime(10, 12)).isEqualTo(1);
+        assertThat(batch.waitS(1, 10, 12)).isLessThan(5);
+    }
+}

@@ -4,14 +4,24 @@ import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Policy;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** Counts the calls that a node has received and answered, under whichever policy, so that it knows when it may stop. */
 final class CallsInFlight implements Policy {
     /** Time for callers to hear that this node is draining, and for what they had already sent to arrive. */
     private static final Duration QUIET = Duration.ofMillis(200);
+
+    private record Answering(CallsInFlight calls, Consumer<Reply> done) implements Consumer<Reply> {
+        @Override
+        public void accept(Reply reply) {
+            calls.answered++;
+            done.accept(reply);
+        }
+    }
 
     private final Policy policy;
     private long received;
@@ -43,10 +53,7 @@ final class CallsInFlight implements Policy {
         Service guarded = policy.inbound(node, handler);
         return (call, done) -> {
             received++;
-            guarded.call(call, reply -> {
-                answered++;
-                done.accept(reply);
-            });
+            guarded.call(call, new Answering(this, done));
         };
     }
 

@@ -4,9 +4,23 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Counts the calls that a node serves and makes, under any policy. */
 final class CallMetrics {
+    private record Tally(BiConsumer<String, Cause> unanswered, Consumer<Reply> done) implements Consumer<Reply> {
+        @Override
+        public void accept(Reply reply) {
+            switch (reply) {
+                case Reply.Answer _ -> {}
+                case Reply.Refused(Cause cause) -> unanswered.accept("refused", cause);
+                case Reply.Unknown(Cause cause) -> unanswered.accept("unknown", cause);
+            }
+            done.accept(reply);
+        }
+    }
+
     private final Counter served;
     private final Counter made;
     private final Counter unanswered;
@@ -48,22 +62,11 @@ final class CallMetrics {
         String tier = to.label();
         String flowLabel = flow.label();
         CounterDataPoint calls = made.labelValues(tier, flowLabel);
+        BiConsumer<String, Cause> count = (outcome, cause) ->
+                unanswered.labelValues(tier, flowLabel, outcome, cause.label()).inc();
         return (call, done) -> {
             calls.inc();
-            route.call(call, reply -> {
-                switch (reply) {
-                    case Reply.Answer _ -> {}
-                    case Reply.Refused(Cause cause) ->
-                        unanswered
-                                .labelValues(tier, flowLabel, "refused", cause.label())
-                                .inc();
-                    case Reply.Unknown(Cause cause) ->
-                        unanswered
-                                .labelValues(tier, flowLabel, "unknown", cause.label())
-                                .inc();
-                }
-                done.accept(reply);
-            });
+            route.call(call, new Tally(count, done));
         };
     }
 

@@ -22,7 +22,8 @@ public final class CoordinatedPolicy implements Policy {
         boolean backstop = flow.live() && node.self().tier() != Tier.GATEWAY;
         var target = flow.queueTarget().multipliedBy(backstop ? BACKSTOP_FACTOR : 1);
         Swamping swamping = node.self().tier() == Tier.GATEWAY ? swampingOf(target, node.loop()) : null;
-        var gate = new Gate(new QueueDelayLimit(target, node.loop(), swamping), node.loop());
+        var gate = new Gate(
+                new QueueDelayLimit(target, node.loop(), swamping), node.loop().roughClock());
         if (metrics == null) {
             metrics = new GateMetrics(node.metrics());
         }

@@ -39,8 +39,16 @@ record GatedRoute(Gate gate, Service wire, boolean atEdge) implements Service {
 
     private void send(Call call, Gate.Permit permit, Consumer<Reply> done) {
         Feedback feedback = call.context().feedback();
-        long queuedBefore = feedback.queuedNanos();
-        wire.call(permit.probe() ? new Call(call.context().asProbe(), call.shard(), call.body()) : call, reply -> {
+        wire.call(
+                permit.probe() ? new Call(call.context().asProbe(), call.shard(), call.body()) : call,
+                new Reporter(permit, atEdge, feedback, feedback.queuedNanos(), done));
+    }
+
+    private record Reporter(
+            Gate.Permit permit, boolean atEdge, Feedback feedback, long queuedBefore, Consumer<Reply> done)
+            implements Consumer<Reply> {
+        @Override
+        public void accept(Reply reply) {
             switch (reply) {
                 case Reply.Answer _ -> permit.answered(feedback.queuedNanos() - queuedBefore);
                 case Reply.Refused(Cause cause)
@@ -49,6 +57,6 @@ record GatedRoute(Gate gate, Service wire, boolean atEdge) implements Service {
                 default -> permit.failed();
             }
             done.accept(reply);
-        });
+        }
     }
 }

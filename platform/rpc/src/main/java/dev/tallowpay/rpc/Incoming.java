@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that a peer opened to this node. */
@@ -94,19 +95,37 @@ final class Incoming extends Connection {
                 request.probe(),
                 feedback,
                 Claim.ANONYMOUS);
-        int id = request.id();
-        listener.handler().call(new Call(context, request.shard(), request.body()), reply -> {
-            long now = loop.roughClock().nanos();
-            // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
-            if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
-                send(new Frame.Response(
-                        id, receivedAt, now, feedback.queuedNanos(), (float) feedback.retryShare(), bounded(reply)));
-            }
-        });
+        listener.handler()
+                .call(
+                        new Call(context, request.shard(), request.body()),
+                        new Responder(request.id(), receivedAt, context));
     }
 
     /** Answers can be far larger than calls, so those for a caller that has stopped reading must not pile up. */
     private Reply bounded(Reply reply) {
         return reply instanceof Reply.Answer && !writable() ? new Reply.Unknown(Cause.OVERLOADED) : reply;
+    }
+
+    private final class Responder implements Consumer<Reply> {
+        private final int id;
+        private final long receivedAt;
+        private final CallContext context;
+
+        Responder(int id, long receivedAt, CallContext context) {
+            this.id = id;
+            this.receivedAt = receivedAt;
+            this.context = context;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            long now = loop.roughClock().nanos();
+            // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
+            if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
+                Feedback feedback = context.feedback();
+                send(new Frame.Response(
+                        id, receivedAt, now, feedback.queuedNanos(), (float) feedback.retryShare(), bounded(reply)));
+            }
+        }
     }
 }

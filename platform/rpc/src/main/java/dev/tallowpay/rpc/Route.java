@@ -47,6 +47,15 @@ final class Route implements Service {
         }
     }
 
+    private record Scorer(Route route, PeerScore score, Probation probation, long sentAt, Consumer<Reply> done)
+            implements Consumer<Reply> {
+        @Override
+        public void accept(Reply reply) {
+            route.score(score, probation, reply, sentAt);
+            done.accept(reply);
+        }
+    }
+
     private final Loop loop;
     private final Links links;
     private final Lane lane;
@@ -95,10 +104,7 @@ final class Route implements Service {
         links.countCall(call.context().flow());
         observer.started(work, call.context(), now);
         outage.sent(chosen.link.peer().index(), now);
-        connection.call(call, now, reply -> {
-            score(chosen.score, connection.probation(), reply, now);
-            done.accept(reply);
-        });
+        connection.call(call, now, new Scorer(this, chosen.score, connection.probation(), now, done));
     }
 
     private void score(PeerScore score, Probation probation, Reply reply, long sentAt) {

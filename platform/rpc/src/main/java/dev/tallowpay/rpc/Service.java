@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Everything runs on the node's {@link Loop}. {@code done} is called exactly once, possibly before
  * {@code call} returns.
+ *
+ * <p>Where every request passes, {@code done} is a small class and not a lambda: under the nodes' compiler flags, making a
+ * lambda that captures anything is a call into the JVM (journal/flat-calls.md).
  */
 @FunctionalInterface
 public interface Service {

@@ -14,6 +14,9 @@ public interface ConcurrencyLimit {
     /** A call ended without an answer, on a path that is not known to be stalled. */
     default void unanswered(long now, int weight, long latencyNanos) {}
 
+    /** A new limit for the same dependency, which tolerates less queueing and so gives way first. */
+    ConcurrencyLimit stricter();
+
     /** A call was turned away at the limit. */
     void reached();
 

@@ -1,53 +1,45 @@
 package dev.tallowpay.overload;
 
 /**
- * Tells heavy users of a limit from light ones. A heavy caller or tenant may have all the capacity that nobody else
- * wants, and a sixteenth of it whatever the others want. Light ones are refused only when they fill the limit themselves.
+ * Keeps heavy users of a path from filling it. A caller or tenant that holds over a sixteenth of the path's limit is heavy,
+ * and answers to a stricter limit on all that is in flight. So it has the capacity that nobody else wants, and gives way
+ * before a queue grows long enough to cut anybody else's limit, on this path or another.
  */
 final class FairShare {
-    /** Heavy users stop at this part of the limit. */
+    /** Heavy users stop at this part of their limit. */
     static final double CONTENDED = 2.0 / 3;
 
-    /** Limits that light users may fill beside a hog: the limit was then cut for a queue that is not theirs. */
-    private static final double BESIDE_A_HOG = 5;
+    final ConcurrencyLimit heavyLimit;
 
     private final Holdings held = new Holdings();
-
-    private final RateMeter heavyAdmitted;
-    private final RateMeter lightAdmitted;
     private int lightInFlight;
 
-    FairShare(long now) {
-        heavyAdmitted = new RateMeter(now);
-        lightAdmitted = new RateMeter(now);
+    FairShare(ConcurrencyLimit limit) {
+        heavyLimit = limit.stricter();
     }
 
     boolean isHeavy(Claim claim, double limit) {
         return claim.equals(Claim.SPARE) || held.isHeavy(claim, limit);
     }
 
-    /** Whether the work that was not heavy when it was admitted has filled its room. */
-    boolean lightIsFull(double limit, long now) {
-        return lightInFlight >= limit && (lightInFlight >= BESIDE_A_HOG * limit || !hogIsLetIn(now));
+    /** Says whether a heavy call must be refused, and counts it if so. */
+    boolean refusesHeavy(int inFlight) {
+        boolean full = inFlight >= CONTENDED * heavyLimit.current();
+        if (full) {
+            heavyLimit.reached();
+        }
+        return full;
     }
 
-    /** Heavy users give way first, so while they get a quarter of the calls, light ones cannot be too many. */
-    private boolean hogIsLetIn(long now) {
-        return 3 * heavyAdmitted.perSecond(now) > lightAdmitted.perSecond(now);
+    /** The work in flight that was not heavy when it was admitted. */
+    int lightInFlight() {
+        return lightInFlight;
     }
 
-    void admit(Claim claim, boolean heavy, long now) {
-        (heavy ? heavyAdmitted : lightAdmitted).record(now);
-        add(claim, heavy, claim.weight());
-    }
-
-    void release(Claim claim, boolean heavy) {
-        add(claim, heavy, -claim.weight());
-    }
-
-    private void add(Claim claim, boolean heavy, int weight) {
-        lightInFlight += heavy ? 0 : weight;
-        held.add(claim, weight);
+    /** A negative sign gives back. */
+    void add(Claim claim, boolean heavy, int sign) {
+        lightInFlight += heavy ? 0 : sign * claim.weight();
+        held.add(claim, sign * claim.weight());
     }
 
     void clear() {

@@ -1,5 +1,6 @@
 package dev.tallowpay.overload;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class Gate {
     public Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence) {
         this.limit = limit;
         this.clock = clock;
-        this.fairShare = new FairShare(clock.nanos());
+        this.fairShare = new FairShare(limit);
         this.stall = new StallDetector(clock, stallEvidence);
     }
 
@@ -45,8 +46,7 @@ public final class Gate {
             return shut;
         }
         boolean heavy = fairShare.isHeavy(claim, limit.current());
-        if (heavy && !inStall && inFlight >= FairShare.CONTENDED * limit.current()) {
-            limit.reached();
+        if (heavy && !inStall && fairShare.refusesHeavy(inFlight)) {
             return Admission.Refusal.UNFAIR;
         }
         if (shut != null) {
@@ -54,7 +54,7 @@ public final class Gate {
         }
         stall.sent(now);
         inFlight += claim.weight();
-        fairShare.admit(claim, heavy, now);
+        fairShare.add(claim, heavy, 1);
         return new Permit(claim, heavy, now, epoch, inStall);
     }
 
@@ -74,7 +74,7 @@ public final class Gate {
         if (inStall) {
             return probe || stall.probeDue(now) ? null : Admission.Refusal.STALLED;
         }
-        return fairShare.lightIsFull(limit.current(), now) ? Admission.Refusal.OVERLOADED : null;
+        return fairShare.lightInFlight() >= limit.current() ? Admission.Refusal.OVERLOADED : null;
     }
 
     private Admission.Refusal refuseAsFull(long now) {
@@ -112,10 +112,13 @@ public final class Gate {
             return;
         }
         inFlight -= permit.claim.weight();
-        fairShare.release(permit.claim, permit.heavy);
+        fairShare.add(permit.claim, permit.heavy, -1);
         if (queuedNanos >= 0) {
             stall.observeLatency(now - permit.startedAt);
-            limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
+            fairShare.heavyLimit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
+            if (!permit.heavy) {
+                limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
+            }
         } else if (!alive && !inStall) {
             limit.unanswered(now, permit.claim.weight(), now - permit.startedAt);
         }
@@ -126,10 +129,12 @@ public final class Gate {
         epoch++;
         inFlight = 0;
         fairShare.clear();
-        if (goneInStall) {
-            limit.resumeCold(now);
-        } else {
-            limit.resume(now);
+        for (ConcurrencyLimit each : List.of(limit, fairShare.heavyLimit)) {
+            if (goneInStall) {
+                each.resumeCold(now);
+            } else {
+                each.resume(now);
+            }
         }
         goneInStall = false;
     }

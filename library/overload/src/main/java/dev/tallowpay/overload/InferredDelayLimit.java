@@ -33,6 +33,7 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
      */
     private static final double LAG_NANOS = 100e6;
 
+    private final Clock clock;
     private final QueueDelayLimit limit;
     private final double targetNanos;
     private double baseline = Double.NaN;
@@ -54,11 +55,17 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     private double noise;
 
     public InferredDelayLimit(Duration target, Clock clock) {
+        this.clock = clock;
         this.limit = new QueueDelayLimit(target, clock);
         this.targetNanos = (double) target.toNanos();
         this.windowStart = clock.nanos();
         this.sampledAt = windowStart;
         this.reachedAt = windowStart - SETTLED_NANOS;
+    }
+
+    @Override
+    public ConcurrencyLimit stricter() {
+        return new InferredDelayLimit(Duration.ofNanos((long) (QueueDelayLimit.STRICTER * targetNanos)), clock);
     }
 
     @Override

@@ -35,6 +35,10 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
     private static final double COLD_LEAST_LIMIT = 64;
     private static final long COLD_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** A stricter limit's part of the target. It is under half, so that it gives way before a class with half the target. */
+    static final double STRICTER = 0.4;
+
+    private final Clock clock;
     private final double usualTargetNanos;
     private final @Nullable Swamping swamping;
     private double limit = CALM_LIMIT;
@@ -60,6 +64,12 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         this.usualTargetNanos = (double) target.toNanos();
         this.windowStart = clock.nanos();
         this.swamping = swamping;
+        this.clock = clock;
+    }
+
+    @Override
+    public ConcurrencyLimit stricter() {
+        return new QueueDelayLimit(Duration.ofNanos((long) (STRICTER * usualTargetNanos)), clock);
     }
 
     @Override

@@ -79,6 +79,11 @@ final class LimitComparison {
 
     /** One of Netflix's algorithms, fed every sample. In-flight work is estimated by Little's law. */
     private static final class Borrowed implements ConcurrencyLimit {
+        @Override
+        public ConcurrencyLimit stricter() {
+            return new QueueDelayLimit(Rig.TARGET, () -> 0);
+        }
+
         private final Limit limit;
         private final RateMeter completions = new RateMeter(0);
         private boolean reached;

@@ -70,8 +70,8 @@ class QueueDelayLimitTest extends LimitBehaviour {
 
     @Test
     void nobodyIsMistakenForTheHog() {
-        var share = new FairShare(0);
-        share.admit(new Claim(0, 0x7a11_0000_0000_0001L, 600), true, 0);
+        var share = new FairShare(limit(Rig.TARGET, rig.time));
+        share.add(new Claim(0, 0x7a11_0000_0000_0001L, 600), true, 1);
 
         assertThat(rig.random.longs(10_000)).noneMatch(tenant -> share.isHeavy(new Claim(0, tenant, 1), 1024));
     }

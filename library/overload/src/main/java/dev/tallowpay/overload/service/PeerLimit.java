@@ -38,6 +38,11 @@ final class PeerLimit implements ConcurrencyLimit {
     }
 
     @Override
+    public ConcurrencyLimit stricter() {
+        return reported.stricter();
+    }
+
+    @Override
     public double current() {
         return inUse.current();
     }

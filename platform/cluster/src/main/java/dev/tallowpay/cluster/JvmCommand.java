@@ -15,9 +15,6 @@ final class JvmCommand {
     static final String AOT_CACHE_PROPERTY = "tallowpay.aot.cache";
 
     private static final List<String> FLAGS = List.of(
-            // One loop does the work, so a parallel or concurrent collector would only add threads and barriers.
-            "-XX:+UseSerialGC",
-            "-XX:ActiveProcessorCount=1",
             "-XX:+UseCompactObjectHeaders",
             "-Xss512k",
             "-XX:-UsePerfData",
@@ -40,6 +37,24 @@ final class JvmCommand {
             // Sampling exemplars takes a thread that wakes 20 times a second.
             "-Dio.prometheus.metrics.exemplars_enabled=false");
 
+    /** One loop does the work, so a parallel or concurrent collector would only add threads and barriers. */
+    private static final List<String> SERIAL = List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=1");
+
+    /**
+     * After a stall a gateway holds seconds of requests, and every collection copies the newest of them. Small young
+     * collections, and old ones that do not stop the loop, keep that under the time in which a refusal is promised. See
+     * journal/waiting-and-the-collector.md.
+     */
+    private static final List<String> SHORT_PAUSES = List.of(
+            "-XX:+UseG1GC",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:MaxGCPauseMillis=10",
+            "-XX:NewSize=8m",
+            "-XX:MaxNewSize=32m",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UseTransparentHugePages");
+
+    /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
 
     private final Folder folder;
@@ -85,12 +100,12 @@ final class JvmCommand {
                 "-XX:Tier2ProfileDelayFactor=1");
     }
 
-    /**
-     * Untouched heap costs no memory, so only the young generation, which is all touched, is kept small. But each
-     * collection copies the calls that a gateway has queued, so it gets more, unless its heap is small to save memory.
-     */
-    private static int youngMib(Tier tier, int heapMib) {
-        return heapMib / (tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB ? 3 : 8);
+    /** Untouched heap costs no memory, so only the young generation, which is all touched, is kept small. */
+    private static List<String> collectorFlags(Tier tier, int heapMib) {
+        return tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB
+                ? SHORT_PAUSES
+                : Stream.concat(SERIAL.stream(), Stream.of("-Xmn" + heapMib / 8 + "m"))
+                        .toList();
     }
 
     ProcessBuilder of(Slot slot, Launch launch) {
@@ -108,10 +123,8 @@ final class JvmCommand {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(common);
         words.addAll(aotFlags(slot.tier()));
-        words.addAll(List.of(
-                "-Xms" + plan.heapMib() + "m",
-                "-Xmx" + plan.heapMib() + "m",
-                "-Xmn" + youngMib(slot.tier(), plan.heapMib()) + "m"));
+        words.addAll(List.of("-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m"));
+        words.addAll(collectorFlags(slot.tier(), plan.heapMib()));
         words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());
         words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));

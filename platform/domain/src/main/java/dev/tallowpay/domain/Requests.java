@@ -1,5 +1,7 @@
 package dev.tallowpay.domain;
 
+import dev.tallowpay.rpc.wire.Span;
+
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.rpc.Flow;
@@ -56,7 +58,12 @@ public final class Requests {
                 .clearRequestId()
                 .clearFingerprint()
                 .build();
-        return ByteString.copyFrom(Digests.sha256(operation.toByteArray()), 0, FINGERPRINT_BYTES);
+        return ByteString.copyFrom(fingerprint(operation.toByteArray()).toByteArray());
+    }
+
+    /** The same, of a serialised request that has nothing but its operation. */
+    public static Span fingerprint(byte[] operation) {
+        return new Span(Digests.sha256(operation), 0, FINGERPRINT_BYTES);
     }
 
     /** What is wrong with the operation's values, in words for the caller; null if nothing is. */

@@ -4,7 +4,6 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
 import dev.tallowpay.gateway.api.EdgeLink;
-import dev.tallowpay.gateway.api.TurnClock;
 import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.rpc.Loop;
@@ -29,7 +28,7 @@ public final class GatewayRole implements Role {
         int shards = node.roster().shards();
         Function<Loop, RequestHandler> apis = loop -> {
             EdgeLink link = loop.equals(home) ? EdgeLink.direct(edge, home) : EdgeLink.across(edge, loop, home);
-            return new Api(settings.tokenKeys(), shards, link, new TurnClock(loop), metrics);
+            return new Api(settings.tokenKeys(), shards, link, loop.roughClock(), metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
         edge.whenReady(() -> listen(node, settings.address()));

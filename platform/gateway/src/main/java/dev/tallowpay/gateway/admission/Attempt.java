@@ -1,24 +1,32 @@
 package dev.tallowpay.gateway.admission;
 
 import com.google.protobuf.MessageLite;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.Trusted;
 
 /**
  * One authenticated, valid arrival at a gateway. Keep only its head while it is in flight: a pause of the collector is as
  * long as copying what such calls hold.
  *
+ * @param body its {@link Request}, ready to be sent
  * @param tenant a hash of the merchant concerned, or else of the caller
  * @param lines the number of cart lines or page entries asked for; at least 1
  */
-public record Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines, Cancellation cancellation) {
+public record Attempt(Head head, byte[] body, Trace trace, long tenant, int lines, Cancellation cancellation) {
     /** An attempt whose caller never hangs up. */
     public Attempt(Head head, MessageLite request, Trace trace, long tenant, int lines) {
-        this(head, request, trace, tenant, lines, new Cancellation());
+        this(head, request.toByteArray(), trace, tenant, lines, new Cancellation());
+    }
+
+    /** Parses the body, so it is not for every request. */
+    public Request request() {
+        return Trusted.parse(Request.parser(), body);
     }
 
     /** Another request on behalf of the same arrival. */
-    public Attempt asking(Head otherHead, MessageLite otherRequest) {
-        return new Attempt(otherHead, otherRequest, trace, tenant, lines, cancellation);
+    public Attempt asking(Head otherHead, Request other) {
+        return new Attempt(otherHead, other.toByteArray(), trace, tenant, lines, cancellation);
     }
 }

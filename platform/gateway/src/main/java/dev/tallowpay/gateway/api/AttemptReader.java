@@ -1,5 +1,8 @@
 package dev.tallowpay.gateway.api;
 
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
@@ -28,6 +31,7 @@ final class AttemptReader {
     private final Placement placement;
     private final RandomGenerator random;
     private final Clock clock;
+    private final FieldWriter writer = new FieldWriter();
     private long epochReadAt;
     private long epochMillis = System.currentTimeMillis();
 
@@ -78,20 +82,26 @@ final class AttemptReader {
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {
-        Request.Builder request =
-                Operations.read(opened.target(), opened.inbound().body());
-        String key = opened.key();
-        if (key != null) {
-            request.setFingerprint(Requests.fingerprint(request)).setKey(key);
-        }
-        Request built =
-                request.setCaller(opened.subject()).setRequestId(requestId).build();
+        Request built = Operations.read(opened.target(), opened.inbound().body());
         String merchant = merchantOf(built);
         Head head = opened.head();
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
         Inbound inbound = opened.inbound();
         return new Attempt(
-                head, built, AttemptHeaders.trace(inbound, random), tenant, linesOf(built), inbound.cancellation());
+                head, encode(opened, built.toByteArray(), requestId), AttemptHeaders.trace(inbound, random), tenant, linesOf(built), inbound.cancellation());
+    }
+
+    /** The operation is serialised once, for its fingerprint and for the wire. */
+    private byte[] encode(Opened opened, byte[] operation, String requestId) {
+        writer.span(Request.CALLER_FIELD_NUMBER, Span.of(opened.subject()))
+                .span(Request.REQUEST_ID_FIELD_NUMBER, Span.of(requestId))
+                .fields(Span.of(operation));
+        String key = opened.key();
+        if (key != null) {
+            writer.span(Request.KEY_FIELD_NUMBER, Span.of(key))
+                    .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(operation));
+        }
+        return writer.finish();
     }
 
     private String authenticate(Inbound inbound) throws BadRequest {

@@ -35,8 +35,8 @@ final class Operations {
     private Operations() {}
 
     /** The result has an operation whose values are all within the limits. */
-    static Request.Builder read(Target target, byte[] body) throws BadRequest {
-        Request.Builder request = operation(Request.newBuilder(), target, body);
+    static Request read(Target target, byte[] body) throws BadRequest {
+        Request request = operation(Request.newBuilder(), target, body).build();
         String fault = Requests.fault(request);
         if (fault != null) {
             throw Problem.INVALID_FIELD.because(fault);

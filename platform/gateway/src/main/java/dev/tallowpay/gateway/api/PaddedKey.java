@@ -19,7 +19,7 @@ final class PaddedKey {
     private PaddedKey() {}
 
     static void submit(EdgeLink edge, Attempt write, String padded, Consumer<Verdict> done) {
-        Request request = (Request) write.request();
+        Request request = write.request();
         Request lookUp = Request.newBuilder()
                 .setLookUpKey(Nothing.getDefaultInstance())
                 .setKey(padded)

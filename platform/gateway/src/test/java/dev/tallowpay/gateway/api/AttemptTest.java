@@ -40,7 +40,7 @@ class AttemptTest {
     }
 
     private Request requestOf(Call call) throws Exception {
-        return (Request) attemptOf(call).request();
+        return attemptOf(call).request();
     }
 
     private Answer answerTo(Call call, Verdict verdict) throws Exception {
@@ -62,7 +62,7 @@ class AttemptTest {
 
         assertThat(attempt.head().flow()).isEqualTo(Flow.PAYMENT);
         assertThat(attempt.trace()).isEqualTo(new Trace(0x0af7651916cd43ddL, 0x8448eb211c80319cL));
-        assertThat(((Request) attempt.request()).getRequestId()).isEqualTo("r1");
+        assertThat(attempt.request().getRequestId()).isEqualTo("r1");
         assertThat(attempt.head().number()).isEqualTo(2);
         assertThat(attempt.head().patienceNanos()).isEqualTo(9_000_000_000L);
         assertThat(attempt.head().ticket()).isEqualTo("t");
@@ -116,8 +116,8 @@ class AttemptTest {
             HeldEdge.Held lookUp = edge.next();
             lookUp.answer(gateway, TestGateway.answer(Response.newBuilder().setKeyState(stored)));
 
-            assertThat(((Request) lookUp.attempt().request()).getKey()).isEqualTo(" k ");
-            assertThat(((Request) edge.next().attempt().request()).getKey()).isEqualTo(key);
+            assertThat(lookUp.attempt().request().getKey()).isEqualTo(" k ");
+            assertThat(edge.next().attempt().request().getKey()).isEqualTo(key);
         }
     }
 

@@ -100,7 +100,7 @@ class ParserPropertiesTest {
                     .isNotEmpty();
         } else {
             Attempt attempt = attempts.getFirst();
-            assertThat(Requests.fault((Request) attempt.request())).isNull();
+            assertThat(Requests.fault(attempt.request())).isNull();
             assertThat(attempt.head().deadline().nanos()).isBetween(0L, Api.MAX_BUDGET.toNanos());
         }
     }
@@ -114,11 +114,11 @@ class ParserPropertiesTest {
             @ForAll @CharRange(from = ' ', to = '~') @StringLength(min = 1, max = 255) String key) {
         String quoted = "\"" + key.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
         answer(Call.checkout(quoted));
-        assertThat(((Request) attempts.getFirst().request()).getKey()).isEqualTo(key);
+        assertThat(attempts.getFirst().request().getKey()).isEqualTo(key);
 
         answer(Call.of("GET", "/v1/keys/" + URLEncoder.encode(quoted, UTF_8).replace("+", "%20"))
                 .as("shopper:a"));
-        assertThat(((Request) attempts.getFirst().request()).getKey()).isEqualTo(key);
+        assertThat(attempts.getFirst().request().getKey()).isEqualTo(key);
     }
 
     @Property(seed = "4")

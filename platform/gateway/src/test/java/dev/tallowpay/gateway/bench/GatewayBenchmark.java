@@ -59,7 +59,7 @@ public final class GatewayBenchmark {
             for (int i = 0; i < CLIENTS; i++) {
                 clients.add(threads.submit(() -> drive(gateway, tls)));
             }
-            Thread.sleep(4_000);
+            Thread.sleep(6_000);
             warm = true;
             Thread.sleep(number("rate", 0) == 0 ? 0 : 3_000);
             measure(gateway.onLoop(() -> Thread.currentThread().getName()));

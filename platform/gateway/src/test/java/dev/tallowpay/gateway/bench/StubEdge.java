@@ -29,7 +29,7 @@ record StubEdge(boolean refuses, boolean parsesFirst, boolean dismisses) impleme
 
     @Override
     public void submit(Attempt attempt, Consumer<Verdict> done) {
-        done.accept(refuses || attempt.request().toByteArray().length == 0 ? REFUSAL : RECEIPT);
+        done.accept(refuses || attempt.body().length == 0 ? REFUSAL : RECEIPT);
     }
 
     @Override

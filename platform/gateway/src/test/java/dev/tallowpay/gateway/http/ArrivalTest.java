@@ -39,9 +39,9 @@ class ArrivalTest {
     private final Map<String, Long> deadlines = new ConcurrentHashMap<>();
     private final Edge edge = (attempt, done) -> {
         deadlines.put(
-                ((Request) attempt.request()).getKey(),
+                attempt.request().getKey(),
                 attempt.head().deadline().nanos());
-        arrivals.put(((Request) attempt.request()).getKey(), attempt.head().arrivedAt());
+        arrivals.put(attempt.request().getKey(), attempt.head().arrivedAt());
         done.accept(TestGateway.receipt(attempt));
     };
 
@@ -255,7 +255,7 @@ class ArrivalTest {
         List<Wire> crowd = new ArrayList<>();
         CompletableFuture<Wire> fresh = new CompletableFuture<>();
         try (TestGateway busy = new TestGateway((attempt, done) -> {
-            String key = ((Request) attempt.request()).getKey();
+            String key = attempt.request().getKey();
             if (!key.equals("warm") && served.add(key) && served.size() == 1) {
                 sendUnchecked(fresh.join(), Call.checkout("fresh"));
             }

@@ -79,7 +79,7 @@ class SameMeaningTest {
     private final TestGateway gateway = new TestGateway((attempt, done) -> {
         submitted.set(meaningOf(attempt));
         done.accept(
-                ((Request) attempt.request()).hasLookUpKey()
+                attempt.request().hasLookUpKey()
                         ? TestGateway.answer(Response.newBuilder().setKeyState(KeyState.KEY_STATE_OPEN))
                         : TestGateway.receipt(attempt));
     });
@@ -142,7 +142,7 @@ class SameMeaningTest {
 
     private static List<Object> meaningOf(Attempt attempt) {
         Head head = attempt.head();
-        Request request = (Request) attempt.request();
+        Request request = attempt.request();
         return List.of(request, head.intention(), head.number(), head.patienceNanos(), String.valueOf(head.ticket()));
     }
 }

@@ -110,7 +110,7 @@ public final class TestGateway implements AutoCloseable {
 
     /** What the tiers would say to a checkout that went through. */
     public static Verdict receipt(Attempt attempt) {
-        Request request = (Request) attempt.request();
+        Request request = attempt.request();
         return answer(Response.newBuilder()
                 .setRequestId(request.getRequestId())
                 .setReceipt(Receipt.newBuilder()

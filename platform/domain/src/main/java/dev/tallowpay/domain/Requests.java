@@ -1,10 +1,9 @@
 package dev.tallowpay.domain;
 
-import dev.tallowpay.rpc.wire.Span;
-
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.wire.Span;
 import org.jspecify.annotations.Nullable;
 
 /** What every tier needs to know about an operation. */

@@ -115,22 +115,21 @@ public final class Api implements RequestHandler {
         Deadline deadline = deadlineOf(request);
         int number = AttemptHeaders.attemptNumber(request);
         if (number > 0 && edge.triage().dismisses(route.flow, request.readyAt(), deadline) && !spares(request)) {
-            countDismissed(route, request.readyAt());
+            edge.dismissed(route.flow, request.readyAt());
             exchange.end(answers.unread(route.write(), random).with(other -> dismissLike(request, route, other)));
             return;
         }
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
-        String caller = opened.subject();
-        Consumer<Verdict> done = verdict -> exchange.end(answers.to(verdict, caller, route.write()));
-        if (edge.turnAway(opened.head(), done)) {
+        exchange.caller = opened.subject();
+        if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
         Attempt attempt = attempts.read(opened, requestId);
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         if (padded == null) {
-            edge.submit(attempt, done);
+            edge.submit(attempt, exchange);
         } else {
-            PaddedKey.submit(edge, attempt, padded, done);
+            PaddedKey.submit(edge, attempt, padded, exchange);
         }
     }
 
@@ -147,16 +146,12 @@ public final class Api implements RequestHandler {
                 return null;
             }
             String requestId = AttemptHeaders.requestId(other, random);
-            countDismissed(route, other.readyAt());
+            edge.dismissed(route.flow, other.readyAt());
             metrics.count(route, Problem.UNREAD.status);
             return requestId;
         } catch (BadRequest _) {
             return null;
         }
-    }
-
-    private void countDismissed(Route route, long readyAt) {
-        edge.tell(admission -> admission.dismissed(route.flow, readyAt));
     }
 
     private static Deadline deadlineOf(Inbound request) throws BadRequest {
@@ -172,7 +167,7 @@ public final class Api implements RequestHandler {
     }
 
     /** What every answer needs from its request. */
-    private final class Exchange {
+    private final class Exchange implements Consumer<Verdict> {
         final @Nullable Route route;
         final Consumer<Outbound> respond;
         final long startedAt = clock.nanos();
@@ -180,9 +175,16 @@ public final class Api implements RequestHandler {
         @Nullable
         String requestId;
 
+        String caller = "";
+
         Exchange(@Nullable Route route, Consumer<Outbound> respond) {
             this.route = route;
             this.respond = respond;
+        }
+
+        @Override
+        public void accept(Verdict verdict) {
+            end(answers.to(verdict, caller, requireNonNull(route).write()));
         }
 
         void end(Outbound answer) {

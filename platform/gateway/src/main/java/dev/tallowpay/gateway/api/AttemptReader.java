@@ -1,8 +1,5 @@
 package dev.tallowpay.gateway.api;
 
-import dev.tallowpay.rpc.wire.FieldWriter;
-import dev.tallowpay.rpc.wire.Span;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.domain.Party;
@@ -16,6 +13,8 @@ import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
 import io.netty.util.AsciiString;
 import java.util.Locale;
@@ -88,7 +87,12 @@ final class AttemptReader {
         long tenant = merchant.isEmpty() ? head.caller() : hashes.of(Party.MERCHANT.subject(merchant));
         Inbound inbound = opened.inbound();
         return new Attempt(
-                head, encode(opened, built.toByteArray(), requestId), AttemptHeaders.trace(inbound, random), tenant, linesOf(built), inbound.cancellation());
+                head,
+                encode(opened, built.toByteArray(), requestId),
+                AttemptHeaders.trace(inbound, random),
+                tenant,
+                linesOf(built),
+                inbound.cancellation());
     }
 
     /** The operation is serialised once, for its fingerprint and for the wire. */

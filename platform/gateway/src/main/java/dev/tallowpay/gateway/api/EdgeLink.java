@@ -5,6 +5,7 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -15,6 +16,35 @@ import java.util.function.Consumer;
 public final class EdgeLink {
     /** Batches that the node's loop has yet to take up: a few milliseconds of its time. */
     private static final int MAX_AHEAD = 8;
+
+    // Under the nodes' compiler flags, a lambda that captures costs eight times what these do.
+    private record Submission(Edge edge, Attempt attempt, Return done) implements Runnable {
+        @Override
+        public void run() {
+            edge.submit(attempt, done);
+        }
+    }
+
+    private record Return(Executor back, Consumer<Verdict> done) implements Consumer<Verdict> {
+        @Override
+        public void accept(Verdict verdict) {
+            back.execute(new Delivery(done, verdict));
+        }
+    }
+
+    private record Delivery(Consumer<Verdict> done, Verdict verdict) implements Runnable {
+        @Override
+        public void run() {
+            done.accept(verdict);
+        }
+    }
+
+    private record Dismissed(Edge edge, Flow flow, long arrivedAt) implements Runnable {
+        @Override
+        public void run() {
+            edge.dismissed(flow, arrivedAt);
+        }
+    }
 
     private final Edge edge;
     private final Triage triage;
@@ -76,8 +106,12 @@ public final class EdgeLink {
         if (local) {
             edge.submit(attempt, done);
         } else {
-            there.execute(() -> edge.submit(attempt, verdict -> back.execute(() -> done.accept(verdict))));
+            there.execute(new Submission(edge, attempt, new Return(back, done)));
         }
+    }
+
+    void dismissed(Flow flow, long arrivedAt) {
+        there.execute(new Dismissed(edge, flow, arrivedAt));
     }
 
     void promiseRoom(long source, Consumer<Boolean> answer) {

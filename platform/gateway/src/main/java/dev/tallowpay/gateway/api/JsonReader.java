@@ -13,14 +13,43 @@ final class JsonReader {
         T read(JsonReader json) throws MalformedJson, BadRequest;
     }
 
-    /** Reads the value of the named member. */
-    interface Member {
-        void read(String name) throws MalformedJson, BadRequest;
-    }
+    /** The members of an object that must have exactly these, in any order. */
+    final class Members {
+        private final String what;
+        private final Names names;
+        private int seen;
+        private String name = "";
 
-    /** Reads one element of an array. */
-    interface Element {
-        void read() throws MalformedJson, BadRequest;
+        private Members(String what, Names names) {
+            this.what = what;
+            this.names = names;
+        }
+
+        /** Steps to the next member's value, which the caller must then read. */
+        boolean next() throws MalformedJson, BadRequest {
+            if (!cursor.nextMember()) {
+                int missing = Integer.numberOfTrailingZeros(~seen);
+                if (missing < names.size()) {
+                    throw Problem.INVALID_FIELD.because(names.get(missing) + " is missing from " + what);
+                }
+                return false;
+            }
+            name = cursor.name(names);
+            int index = names.indexOf(name);
+            if (index < 0) {
+                String echo = name.length() <= MAX_ECHOED_CHARS ? name : "a very long name";
+                throw Problem.INVALID_FIELD.because(what + " takes only " + names + ", not " + echo);
+            }
+            if ((seen & (1 << index)) != 0) {
+                throw Problem.INVALID_FIELD.because(name + " is given more than once");
+            }
+            seen |= 1 << index;
+            return true;
+        }
+
+        String name() {
+            return name;
+        }
     }
 
     private static final int MAX_ECHOED_CHARS = 64;
@@ -60,34 +89,19 @@ final class JsonReader {
         };
     }
 
-    /** Reads an object that has exactly these members, in any order. */
-    void object(String what, Names names, Member member) throws MalformedJson, BadRequest {
+    Members object(String what, Names names) throws MalformedJson, BadRequest {
         expect(Kind.OBJECT, what, "an object");
-        int seen = 0;
-        for (cursor.open(); cursor.nextMember(); ) {
-            String name = cursor.name(names);
-            int index = names.indexOf(name);
-            if (index < 0) {
-                String echo = name.length() <= MAX_ECHOED_CHARS ? name : "a very long name";
-                throw Problem.INVALID_FIELD.because(what + " takes only " + names + ", not " + echo);
-            }
-            if ((seen & (1 << index)) != 0) {
-                throw Problem.INVALID_FIELD.because(name + " is given more than once");
-            }
-            seen |= 1 << index;
-            member.read(name);
-        }
-        int missing = Integer.numberOfTrailingZeros(~seen);
-        if (missing < names.size()) {
-            throw Problem.INVALID_FIELD.because(names.get(missing) + " is missing from " + what);
-        }
+        cursor.open();
+        return new Members(what, names);
     }
 
-    void array(String what, Element element) throws MalformedJson, BadRequest {
+    void array(String what) throws MalformedJson, BadRequest {
         expect(Kind.ARRAY, what, "an array");
-        for (cursor.open(); cursor.nextElement(); ) {
-            element.read();
-        }
+        cursor.open();
+    }
+
+    boolean nextElement() throws MalformedJson {
+        return cursor.nextElement();
     }
 
     String string(String what) throws MalformedJson, BadRequest {

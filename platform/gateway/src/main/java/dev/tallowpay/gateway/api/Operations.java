@@ -14,6 +14,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.TopUp;
+import dev.tallowpay.gateway.api.JsonReader.Members;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
 import io.netty.util.AsciiString;
@@ -71,64 +72,75 @@ final class Operations {
     private static Checkout checkout(JsonReader json, Names members) throws MalformedJson, BadRequest {
         Checkout.Builder checkout = Checkout.newBuilder();
         Basket.Builder basket = Basket.newBuilder();
-        json.object(BODY, members, name -> {
+        for (Members member = json.object(BODY, members); member.next(); ) {
+            String name = member.name();
             switch (name) {
                 case "merchant" -> basket.setMerchant(json.string(name));
-                case "items" -> json.array(name, () -> basket.addItems(item(json)));
+                case "items" -> {
+                    for (json.array(name); json.nextElement(); ) {
+                        basket.addItems(item(json));
+                    }
+                }
                 default -> checkout.setExpectedTotal(json.integer(name));
             }
-        });
+        }
         return checkout.setBasket(basket).build();
     }
 
     private static Item item(JsonReader json) throws MalformedJson, BadRequest {
         Item.Builder item = Item.newBuilder();
-        json.object("an item", ITEM, name -> {
+        for (Members member = json.object("an item", ITEM); member.next(); ) {
+            String name = member.name();
             switch (name) {
                 case "sku" -> item.setSku(json.string(name));
                 default -> item.setQuantity(json.integer(name));
             }
-        });
+        }
         return item.build();
     }
 
     private static CartLine.Builder cartLine(JsonReader json) throws MalformedJson, BadRequest {
         CartLine.Builder line = CartLine.newBuilder();
-        json.object(BODY, CART_LINE, name -> {
+        for (Members member = json.object(BODY, CART_LINE); member.next(); ) {
+            String name = member.name();
             switch (name) {
                 case "merchant" -> line.setMerchant(json.string(name));
                 case "sku" -> line.setSku(json.string(name));
                 default -> line.setQuantity(json.integer(name));
             }
-        });
+        }
         return line;
     }
 
     private static SetPrice.Builder price(JsonReader json) throws MalformedJson, BadRequest {
         SetPrice.Builder price = SetPrice.newBuilder();
-        json.object(BODY, PRICE, name -> price.setPrice(json.integer(name)));
+        for (Members member = json.object(BODY, PRICE); member.next(); ) {
+            price.setPrice(json.integer(member.name()));
+        }
         return price;
     }
 
     private static Refund.Builder refund(JsonReader json) throws MalformedJson, BadRequest {
         Refund.Builder refund = Refund.newBuilder();
-        json.object(BODY, REFUND, name -> {
+        for (Members member = json.object(BODY, REFUND); member.next(); ) {
+            String name = member.name();
             switch (name) {
                 case "order_id" -> refund.setOrderId(json.string(name));
                 default -> refund.setAmount(json.integer(name));
             }
-        });
+        }
         return refund;
     }
 
     private static TopUp.Builder topUp(JsonReader json) throws MalformedJson, BadRequest {
         TopUp.Builder topUp = TopUp.newBuilder();
-        json.object(BODY, TOP_UP, name -> {
+        for (Members member = json.object(BODY, TOP_UP); member.next(); ) {
+            String name = member.name();
             switch (name) {
                 case "shopper" -> topUp.setShopper(json.string(name));
                 default -> topUp.setAmount(json.integer(name));
             }
-        });
+        }
         return topUp;
     }
 

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,18 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         all.loop().after(delay, () -> execute(task));
     }
 
-    /** Has a request handled. Its answer is worded on this loop, and follows the connection if that has moved. */
-    void handle(Inbound request, Consumer<Outbound> respond) {
-        all.handler().handle(request, answer -> {
-            if (onOwnLoop()) {
-                respond.accept(answer);
-            } else {
-                execute(() -> respond.accept(answer));
-            }
-        });
-    }
-
-    private boolean onOwnLoop() {
+    boolean onOwnLoop() {
         return Thread.currentThread().equals(owner);
     }
 

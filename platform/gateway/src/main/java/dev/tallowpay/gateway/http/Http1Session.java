@@ -171,7 +171,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             handling = next.request().cancellation();
             boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
             connection.hold(-next.request().heldBytes());
-            connection.handle(next.request(), answer -> respond(answer, keptAliveByDefault));
+            connection.all().handler().handle(next.request(), new Responder(connection) {
+                @Override
+                void send(Outbound answer) {
+                    respond(answer, keptAliveByDefault);
+                }
+            });
         }
         advancing = false;
         if (owesContinue && handling == null && waiting.isEmpty()) {

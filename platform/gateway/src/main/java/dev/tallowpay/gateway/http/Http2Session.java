@@ -263,17 +263,24 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
-        connection.handle(request, answer -> {
-            stream.serving = null;
-            connection.requestEnded();
-            if (!stream.closed) {
-                output().answer(stream, answer, headOnly);
-                Dismissal dismissal = answer.dismissal();
-                if (dismissal != null && decoding) {
-                    dismissed = output().stock(answer, dismissal);
-                }
+        connection.all().handler().handle(request, new Responder(connection) {
+            @Override
+            void send(Outbound answer) {
+                respond(stream, answer, headOnly);
             }
         });
+    }
+
+    private void respond(Http2Stream stream, Outbound answer, boolean headOnly) {
+        stream.serving = null;
+        connection.requestEnded();
+        if (!stream.closed) {
+            output().answer(stream, answer, headOnly);
+            Dismissal dismissal = answer.dismissal();
+            if (dismissal != null && decoding) {
+                dismissed = output().stock(answer, dismissal);
+            }
+        }
     }
 
     private void onAnswerSent(Http2Stream stream) {

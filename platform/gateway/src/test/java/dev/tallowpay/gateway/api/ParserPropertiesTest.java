@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.auth.TokenKeys;

@@ -2,7 +2,6 @@ package dev.tallowpay.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.domain.Request;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Http2Wire;
@@ -38,9 +37,7 @@ class ArrivalTest {
 
     private final Map<String, Long> deadlines = new ConcurrentHashMap<>();
     private final Edge edge = (attempt, done) -> {
-        deadlines.put(
-                attempt.request().getKey(),
-                attempt.head().deadline().nanos());
+        deadlines.put(attempt.request().getKey(), attempt.head().deadline().nanos());
         arrivals.put(attempt.request().getKey(), attempt.head().arrivedAt());
         done.accept(TestGateway.receipt(attempt));
     };

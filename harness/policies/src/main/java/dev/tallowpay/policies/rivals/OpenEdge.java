@@ -31,7 +31,7 @@ public final class OpenEdge implements Edge {
                 new Call(
                         attempt.head().number() > 1 ? context.asRetry() : context,
                         attempt.head().shard(),
-                        attempt.request().toByteArray()),
+                        attempt.body()),
                 reply -> done.accept(new Verdict(reply, hintNanos(), null)));
     }
 

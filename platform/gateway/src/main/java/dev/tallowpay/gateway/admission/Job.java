@@ -26,8 +26,7 @@ record Job(
     static Job of(Attempt attempt, Visit visit, Consumer<Verdict> done) {
         Head head = attempt.head();
         var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
-        return new Job(
-                head, visit, claim, attempt.trace(), attempt.request().toByteArray(), attempt.cancellation(), done);
+        return new Job(head, visit, claim, attempt.trace(), attempt.body(), attempt.cancellation(), done);
     }
 
     @Override

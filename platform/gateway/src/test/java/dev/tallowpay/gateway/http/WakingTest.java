@@ -89,7 +89,8 @@ class WakingTest {
 
     @ParameterizedTest
     @CsvSource({"HTTP_2,20,64", "HTTP_1,200,1"})
-    void ofABacklogThoseWhoCanWaitOutAStallAreAllServed(Protocol protocol, int connections, int requestsEach) throws Exception {
+    void ofABacklogThoseWhoCanWaitOutAStallAreAllServed(Protocol protocol, int connections, int requestsEach)
+            throws Exception {
         List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, true, 30_000, 300);
 
         assertThat(passedOn).hasSize(connections * requestsEach / 2).allMatch(key -> key.startsWith("30000-"));

@@ -15,17 +15,21 @@ final class Prices {
     /** Twice the number of acknowledged changes, plus {@link #CHANGING}. */
     private final AtomicIntegerArray states;
 
+    /** Until then a look at the states would only be a cache miss. */
+    private volatile boolean anyChanged;
+
     Prices(Catalog catalog) {
         this.catalog = catalog;
         states = new AtomicIntegerArray(catalog.merchants() * catalog.products());
     }
 
     long of(int merchant, int product) {
-        return Catalog.firstPrice(merchant, product) + (states.get(slot(merchant, product)) >> 1);
+        return Catalog.firstPrice(merchant, product) + (anyChanged ? states.get(slot(merchant, product)) >> 1 : 0);
     }
 
     /** Returns false if the product's last change is still under way, or in doubt. */
     boolean beginChange(int merchant, int product) {
+        anyChanged = true;
         return (states.getAndUpdate(slot(merchant, product), state -> state | CHANGING) & CHANGING) == 0;
     }
 

@@ -1,11 +1,14 @@
 package dev.tallowpay.harness.load;
 
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** Draws ranks from 0, each with a weight of {@code (rank + 1) ^ -exponent}. */
 final class Zipf {
     private final double[] cumulative;
+
+    /** For equal steps of weight, the rank from which to look. A binary search of a long list misses the cache at each turn. */
+    private final int[] guide;
+
     private final double hotShare;
 
     /** {@code hotShare} of the draws go to rank 0 outright. */
@@ -17,13 +20,25 @@ final class Zipf {
             sum += Math.pow(rank + 1, -exponent);
             cumulative[rank] = sum;
         }
+        guide = new int[ranks];
+        for (int step = 0, rank = 0; step < ranks; step++) {
+            while (cumulative[rank] < sum * step / ranks) {
+                rank++;
+            }
+            guide[step] = rank;
+        }
     }
 
     int draw(RandomGenerator random) {
         if (random.nextDouble() < hotShare) {
             return 0;
         }
-        int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
-        return found < 0 ? -found - 1 : found;
+        double fraction = random.nextDouble();
+        double weight = fraction * cumulative[cumulative.length - 1];
+        int rank = guide[(int) (fraction * guide.length)];
+        while (cumulative[rank] < weight) {
+            rank++;
+        }
+        return rank;
     }
 }

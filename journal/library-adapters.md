@@ -95,3 +95,15 @@ The budget cost more than the gate. A healthy service's budget is always full, s
 two exponentials, under the lock. The first four-thread figure is too noisy to say how much of that gain is real. What
 remains is three clock readings and three locks. Sharing one reading would mean passing the time through every public
 method, for a few tens of nanoseconds, and was left alone.
+
+## Error paths
+
+Stock tools found four faults, and they were of two kinds.
+
+**The guard caused retries that could not help.** gRPC obeys a pushback whatever the status, and the edge gave one to every `RESOURCE_EXHAUSTED`, over the handler's own. That status also
+means a quota or an oversized message. Matching grpc-java's description would have covered one version's wording of one case. Instead only a guard's word is overload, which needed no new field:
+a guard sends `Retry-Share` with everything, and `Queued-Us` only with answers. The servlet wrote its hint at `setStatus`, before the application had named its own time. Taking the hint back would have left
+the slot booked, and headers cannot be removed in every container. So it now decides at the last moment before the head can leave, at the price of wrapping the stream, the writer and the asynchronous context.
+
+**The end of a call was heard in the wrong place.** gRPC's listeners run on an executor that may drop them, so places are now freed from stream tracers, on the transport's thread, on both sides.
+The JDK's timeout ends with the response's head. Timing the future would miss a body that is read as a stream, so the deadline is in the body's subscriber.

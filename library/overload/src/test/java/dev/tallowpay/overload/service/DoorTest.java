@@ -117,9 +117,9 @@ class DoorTest {
     @Test
     void aRouteRefusesInAStallAndReopensOnTheFirstAnswer() throws UnansweredException {
         var route = new Route("ledger", clock);
-        for (int i = 0; i < PeerLimit.STALL_EVIDENCE; i++) {
+        for (int i = 0; i < 32; i++) {
             route.leave(null);
-            now += 120 * MILLI / PeerLimit.STALL_EVIDENCE;
+            now += 120 * MILLI / 32;
         }
         now += 80 * MILLI;
         Route.Trip probe = route.leave(null);
@@ -135,7 +135,7 @@ class DoorTest {
     @Test
     void aGapWithoutCallsPassesForTheCallersOwnPauseOnlyOnce() throws UnansweredException {
         var route = new Route("ledger", clock);
-        for (int i = 0; i < PeerLimit.STALL_EVIDENCE; i++) {
+        for (int i = 0; i < 32; i++) {
             route.leave(null);
         }
         var marks = new HashMap<String, String>();

@@ -22,6 +22,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
     private final @Nullable Duration timeLeft;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private volatile boolean brokenOff;
+    private volatile boolean readerFailed;
     private boolean finished;
 
     TimedBody(BodySubscriber<T> reader, @Nullable Duration timeLeft) {
@@ -31,12 +32,13 @@ final class TimedBody<T> implements BodySubscriber<T> {
 
     /** Of a call that failed: whether the reader was the cause, and not the peer or the deadline. */
     boolean failedByItself() {
-        return !brokenOff && ended.isDone();
+        return !brokenOff && (readerFailed || ended.isDone());
     }
 
     @Override
     public CompletionStage<T> getBody() {
-        return reader.getBody();
+        // A reader may fail before it cancels, and the call can end between the two.
+        return reader.getBody().whenComplete((value, failure) -> readerFailed = failure != null);
     }
 
     @Override
@@ -77,7 +79,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
         if (!finished) {
             finished = true;
             // A reader that gives up hears its own cancellation as an error.
-            brokenOff = ended.complete(true) || ended.isCompletedExceptionally();
+            brokenOff = (ended.complete(true) || ended.isCompletedExceptionally()) && !readerFailed;
             reader.onError(failure);
         }
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import dev.tallowpay.harness.load.http.Answer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ final class Bodies {
 
     private final Asks asks;
     private final Map<ByteBuffer, Body> refusals = new HashMap<>();
+    private byte @Nullable [] lastRefusal;
+    private Body lastRefusalRead = new Body();
     private @Nullable JsonParser parser;
 
     Bodies(Asks asks) {
@@ -28,10 +31,14 @@ final class Bodies {
         if (!answer.saysComeBack()) {
             return read(answer.body(), ask);
         }
-        if (refusals.size() > MAX_REFUSALS) {
-            refusals.clear();
+        if (!Arrays.equals(answer.body(), lastRefusal)) {
+            if (refusals.size() > MAX_REFUSALS) {
+                refusals.clear();
+            }
+            lastRefusal = answer.body();
+            lastRefusalRead = refusals.computeIfAbsent(ByteBuffer.wrap(lastRefusal), _ -> read(answer.body(), ask));
         }
-        return refusals.computeIfAbsent(ByteBuffer.wrap(answer.body()), _ -> read(answer.body(), ask));
+        return lastRefusalRead;
     }
 
     Body read(byte[] bytes, Ask ask) {

@@ -4,6 +4,7 @@ import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Asks.Written;
 import dev.tallowpay.harness.load.Call.Extra;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The people behind one lane's share of a stream: they begin requests, and react when one fails. */
@@ -48,15 +49,24 @@ final class Callers {
         Retrying retrying = spell.counted
                 ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
                 : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
-        Call call = new Call(spell, ask, crowd.population, retrying, extra, ended -> {
-            crowd.settle(device, retrying);
-            wants.learn(ended);
-            if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
-                react(foreign, device, ended);
-            }
+        new Call(spell, ask, crowd.population, retrying, extra, new Ending(this, device, whenDone)).fire();
+    }
+
+    /** No lambda: under the generator's compiler flags, one that captures is made by a call into the JVM. */
+    private record Ending(Callers callers, int device, Runnable whenDone) implements Consumer<Call> {
+        @Override
+        public void accept(Call call) {
+            callers.ended(device, call);
             whenDone.run();
-        });
-        call.fire();
+        }
+    }
+
+    private void ended(int device, Call call) {
+        crowd.settle(device, call.retrying);
+        wants.learn(call);
+        if (spell.counted && crowd.population.client() instanceof Client.Foreign foreign) {
+            react(foreign, device, call);
+        }
     }
 
     private Extra extra(double draw) {

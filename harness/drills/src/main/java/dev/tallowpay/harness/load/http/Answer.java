@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.load.http;
 
 import io.netty.util.AsciiString;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ public record Answer(
     private static final AsciiString STATUS = AsciiString.cached(":status");
 
     /** Gathers an answer's headers. */
-    static final class Fields {
+    static final class Fields implements BiConsumer<AsciiString, AsciiString> {
         int status;
         private @Nullable CharSequence outcome;
         private int retryAfterS;
@@ -33,7 +34,8 @@ public record Answer(
         private boolean replayed;
 
         /** The name must be in lower case. */
-        void add(AsciiString name, CharSequence value) {
+        @Override
+        public void accept(AsciiString name, AsciiString value) {
             if (is(name, STATUS)) {
                 status = number(value);
             } else if (is(name, OUTCOME)) {

@@ -101,8 +101,8 @@ final class Http1Pool {
             Answer.Fields fields = new Answer.Fields();
             fields.status = response.status().code();
             response.headers()
-                    .forEach(
-                            header -> fields.add(AsciiString.of(header.getKey()).toLowerCase(), header.getValue()));
+                    .forEach(header -> fields.accept(
+                            AsciiString.of(header.getKey()).toLowerCase(), AsciiString.of(header.getValue())));
             Answer answer = fields.with(ByteBufUtil.getBytes(response.content()));
             if (answer.saysComeBack() || !HttpUtil.isKeepAlive(response) || idle.size() >= MAX_IDLE) {
                 context.close();

@@ -238,7 +238,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                 return;
             }
             stream.fields = new Answer.Fields();
-            decoder.decode(block, stream.fields::add);
+            decoder.decode(block, stream.fields);
             if (last) {
                 stream.end();
             }

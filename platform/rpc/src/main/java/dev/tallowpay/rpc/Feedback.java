@@ -28,12 +28,13 @@ public final class Feedback {
         return lateNanos;
     }
 
-    void sentOn() {
+    /** Notes that the call has left this node. */
+    public void sentOn() {
         sentOn = true;
     }
 
     /** Whether this node has sent the call to another. It must then never start it again. */
-    boolean wasSentOn() {
+    public boolean wasSentOn() {
         return sentOn;
     }
 

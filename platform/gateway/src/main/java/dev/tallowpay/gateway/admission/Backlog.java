@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts of one flow that wait at this gateway, in a queue for each shard, and when each of them leaves. */
@@ -24,12 +23,12 @@ final class Backlog {
         boolean deserted();
 
         /**
-         * Sends the job and ends it, unless it is refused: then it calls {@code refused}, at once or later.
+         * Sends the job, and then ends it or {@linkplain #putBack puts it back}, at once or later.
          *
          * @param spare whether it takes only capacity that nobody else wants
          * @param trial whether it goes to find out if a closed path has opened
          */
-        void release(Job job, boolean spare, boolean trial, Consumer<Cause> refused);
+        void release(Job job, boolean spare, boolean trial);
 
         void refuse(Job job, Cause cause);
     }
@@ -102,6 +101,16 @@ final class Backlog {
         return queueOf(job.head().shard()).offer(job, usualPerSecond / queues.length);
     }
 
+    /** For a job that was released and did nothing. */
+    void putBack(Job job, Cause cause) {
+        WaitQueue<Job> queue = queueOf(job.head().shard());
+        if (closes(cause)) {
+            queue.pathClosed();
+        }
+        queue.putBack(job);
+        keepTicking();
+    }
+
     /** Sends the next of this shard, whose send has been paid for. */
     void releaseOne(int shard) {
         release(queueOf(shard), false);
@@ -135,13 +144,7 @@ final class Backlog {
         }
         int left = queue.size();
         boolean trial = queue.closed();
-        outlet.release(job, spare, trial, cause -> {
-            if (closes(cause)) {
-                queue.pathClosed();
-            }
-            queue.putBack(job);
-            keepTicking();
-        });
+        outlet.release(job, spare, trial);
         return !trial && queue.size() == left;
     }
 

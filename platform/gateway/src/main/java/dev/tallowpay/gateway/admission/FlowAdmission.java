@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 /**
  * One flow's way through a gateway. An attempt is sent if the pacer pays for it and its shard's limit has room. If not,
  * it waits in the {@link Backlog} or is refused at once, with a time to return.
+ *
+ * <p>Each request is retried at one layer. For one that can wait, that is this gateway: if a tier refuses it, it goes
+ * back into the queue, and the pacer pays for its next send too. For any other it is the device.
  */
 final class FlowAdmission implements Backlog.Outlet {
     private final Clock clock;
@@ -82,20 +85,10 @@ final class FlowAdmission implements Backlog.Outlet {
     void submit(Job job) {
         Head head = job.head();
         boolean first = job.visit() == Visit.FIRST;
-        WaitQueue.Offer offer = willWait(head, false) ? offer(job) : WaitQueue.Offer.CANNOT_WAIT;
+        boolean queueing = willWait(head, false);
+        WaitQueue.Offer offer = queueing ? offer(job) : WaitQueue.Offer.CANNOT_WAIT;
         if (offer == WaitQueue.Offer.CANNOT_WAIT) {
-            Reception.Entry entry = reception.admit(head, job.visit(), traffic, inFlight);
-            if (entry == Reception.Entry.REFUSED) {
-                refuse(job, Cause.RETRY_BUDGET);
-            } else {
-                var context = context(
-                        job,
-                        CallContext.refuseByFor(head.arrivedAt()),
-                        !first,
-                        entry == Reception.Entry.AS_PROBE,
-                        job.claim());
-                call(job, context, head.arrivedAt(), cause -> waitOrRefuse(job, cause));
-            }
+            sendOrRefuse(job, !queueing && WaitQueue.isPatient(head));
         } else {
             refuseUnless(offer, job);
             // The send that it earns goes to whoever has waited longest.
@@ -115,10 +108,15 @@ final class FlowAdmission implements Backlog.Outlet {
         }
     }
 
-    private void waitOrRefuse(Job job, Cause cause) {
-        if (!(Backlog.closes(cause) && waitsAtClosedPath(job))) {
-            refuse(job, cause);
+    private void sendOrRefuse(Job job, boolean mayWait) {
+        Reception.Entry entry = reception.admit(job.head(), job.visit(), traffic, inFlight);
+        if (entry == Reception.Entry.REFUSED) {
+            refuse(job, Cause.RETRY_BUDGET);
+            return;
         }
+        boolean retry = job.visit() != Visit.FIRST;
+        CallContext context = context(job, mayWait, retry, entry == Reception.Entry.AS_PROBE, job.claim());
+        new Dispatch(job, context, Origin.ARRIVAL).send();
     }
 
     private boolean waitsAtClosedPath(Job job) {
@@ -156,36 +154,75 @@ final class FlowAdmission implements Backlog.Outlet {
         return traffic.deserted();
     }
 
-    /**
-     * The pacer has counted it, so to the tiers below it is no retry, and its fairness was judged when it began to wait. A
-     * trial must come back if it cannot go on. Any other has waited too long for a refusal.
-     */
+    /** The pacer has counted it, so to the tiers below it is no retry. Its fairness was judged when it began to wait. */
     @Override
-    public void release(Job job, boolean spare, boolean trial, Consumer<Cause> refused) {
+    public void release(Job job, boolean spare, boolean trial) {
         Claim claim = spare ? Claim.SPARE : new Claim(0, 0, job.claim().weight());
-        Deadline refuseBy = trial ? job.deadline() : CallContext.refuseByFor(job.arrivedAt());
-        call(job, context(job, refuseBy, false, false, claim), clock.nanos(), refused);
+        CallContext context = context(job, trial || !job.bounced(), false, false, claim);
+        new Dispatch(job, context, trial ? Origin.CLOSED_QUEUE : Origin.OPEN_QUEUE).send();
     }
 
-    private static CallContext context(Job job, Deadline refuseBy, boolean retry, boolean probe, Claim claim) {
+    /** @param comesBack whether a tier should refuse it however late, rather than keep it until its own way is open */
+    private static CallContext context(Job job, boolean comesBack, boolean retry, boolean probe, Claim claim) {
+        Deadline refuseBy = comesBack ? job.deadline() : CallContext.refuseByFor(job.arrivedAt());
         return new CallContext(
                 job.head().flow(), job.deadline(), refuseBy, job.trace(), retry, probe, new Feedback(), claim);
     }
 
-    /** @param readyAt from when it could have been sent */
-    private void call(Job job, CallContext context, long readyAt, Consumer<Cause> refused) {
-        Head head = job.head();
-        observer.started(WorkObserver.Work.HANDLER, context, clock.nanos());
-        inFlight++;
-        pricing.call(new Call(context, head.shard(), job.body()), reply -> {
+    private enum Origin {
+        ARRIVAL,
+        OPEN_QUEUE,
+        CLOSED_QUEUE
+    }
+
+    /** One send of a job. It takes the reply. */
+    private final class Dispatch implements Consumer<Reply> {
+        private final Job job;
+        private final CallContext context;
+        private final Origin origin;
+        private final long readyAt;
+
+        Dispatch(Job job, CallContext context, Origin origin) {
+            this.job = job;
+            this.context = context;
+            this.origin = origin;
+            this.readyAt = origin == Origin.ARRIVAL ? job.arrivedAt() : clock.nanos();
+        }
+
+        void send() {
+            observer.started(WorkObserver.Work.HANDLER, context, clock.nanos());
+            inFlight++;
+            pricing.call(new Call(context, job.head().shard(), job.body()), this);
+        }
+
+        @Override
+        public void accept(Reply reply) {
             inFlight--;
             traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
             switch (reply) {
                 case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
-                case Reply.Refused(Cause cause) -> refused.accept(cause);
-                case Reply.Unknown _ -> seeOff(head, job.visit(), reply, job.done());
+                case Reply.Unknown _ -> seeOff(job.head(), job.visit(), reply, job.done());
+                case Reply.Refused(Cause cause) -> refused(cause);
             }
-        });
+        }
+
+        private void refused(Cause cause) {
+            if (origin == Origin.ARRIVAL) {
+                boolean late = CallContext.refuseByFor(job.arrivedAt()).expiredAt(clock.nanos());
+                boolean betterWait =
+                        Backlog.closes(cause) || (late && context.feedback().wasSentOn());
+                if (!(betterWait && waitsAtClosedPath(job))) {
+                    refuse(job, cause);
+                }
+            } else if (origin == Origin.CLOSED_QUEUE || !context.feedback().wasSentOn()) {
+                backlog.putBack(job, cause);
+            } else if (!job.bounced()) {
+                backlog.putBack(job.asBounced(), cause);
+            } else {
+                // It would take every send that the others earn.
+                refuse(job, cause);
+            }
+        }
     }
 
     private void answered(Job job, Reply.Answer answer, long latencyNanos) {

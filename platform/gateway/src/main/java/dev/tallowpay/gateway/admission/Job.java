@@ -8,7 +8,11 @@ import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.rpc.Trace;
 import java.util.function.Consumer;
 
-/** An attempt that is ready to be sent, and no more of it than that takes. */
+/**
+ * An attempt that is ready to be sent, and no more of it than that takes.
+ *
+ * @param bounced whether a tier has refused it while others got through, so that the trouble may be its own
+ */
 record Job(
         Head head,
         Visit visit,
@@ -16,7 +20,8 @@ record Job(
         Trace trace,
         byte[] body,
         Cancellation cancellation,
-        Consumer<Verdict> done)
+        Consumer<Verdict> done,
+        boolean bounced)
         implements WaitQueue.Waiter {
     /** Its head, its callbacks and its stream or connection's state, rounded up. */
     static final int BYTES_BESIDE_BODY = 640;
@@ -26,7 +31,11 @@ record Job(
     static Job of(Attempt attempt, Visit visit, Consumer<Verdict> done) {
         Head head = attempt.head();
         var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
-        return new Job(head, visit, claim, attempt.trace(), attempt.body(), attempt.cancellation(), done);
+        return new Job(head, visit, claim, attempt.trace(), attempt.body(), attempt.cancellation(), done, false);
+    }
+
+    Job asBounced() {
+        return new Job(head, visit, claim, trace, body, cancellation, done, true);
     }
 
     @Override

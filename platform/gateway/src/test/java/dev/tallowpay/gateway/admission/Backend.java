@@ -36,14 +36,17 @@ final class Backend implements Service {
 
     /** Freezes the ledgers of the first so many shards. */
     void freeze(int shards, double fromS, double toS) {
-        frozeAt = (long) (fromS * SECOND);
-        bench.at(frozeAt, () -> Arrays.fill(thawsAt, 0, shards, (long) (toS * SECOND)));
+        bench.at((long) (fromS * SECOND), () -> {
+            frozeAt = bench.nanos();
+            Arrays.fill(thawsAt, 0, shards, (long) (toS * SECOND));
+        });
     }
 
     @Override
     public void call(Call call, Consumer<Reply> done) {
         long now = bench.nanos();
         long deadline = call.context().deadline().nanos();
+        call.context().feedback().sentOn();
         sent.count(now);
         boolean silent = now < thawsAt[call.shard()] && now - frozeAt > SILENCE_NOTICED;
         if (silent && !call.context().refuseBy().expiredAt(now)) {

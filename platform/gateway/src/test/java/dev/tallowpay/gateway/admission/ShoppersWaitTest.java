@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.admission.Shop.Crowd;
 import dev.tallowpay.gateway.admission.Shop.Manner;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +118,36 @@ class ShoppersWaitTest {
         run(shop, 50);
 
         assertThat(shoppers.firstTime(15, 35)).isGreaterThan(0.999);
+    }
+
+    @Test
+    void aSecondStallOnAFullQueueRefusesNobody() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd shoppers = shop.crowd(Manner.WAITING, _ -> RATE);
+        shop.backend.freeze(2, 10, 14);
+        shop.backend.freeze(2, 18, 22);
+        run(shop, 45);
+
+        assertThat(shoppers.firstTime(10, 35)).isEqualTo(1);
+        assertThat(shoppers.waitS(0.99, 10, 35)).isLessThan(8.5);
+    }
+
+    @Test
+    void requestsThatAreAlwaysRefusedDoNotHoldUpTheQueue() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd shoppers = shop.crowd(Manner.WAITING, _ -> RATE);
+        shop.bench.pricing = (call, done) -> {
+            if (call.context().deadline().nanos() % 47 == 0) {
+                call.context().feedback().sentOn();
+                done.accept(new Reply.Refused(Cause.UNFAIR));
+            } else {
+                shop.backend.call(call, done);
+            }
+        };
+        shop.backend.freeze(2, 10, 14);
+        shop.bench.runUntil(45 * SECOND);
+
+        assertThat(shoppers.waitS(0.95, 10, 35)).isLessThan(5);
     }
 
     @Test

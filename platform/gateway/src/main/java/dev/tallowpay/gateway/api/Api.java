@@ -120,7 +120,7 @@ public final class Api implements RequestHandler {
             return;
         }
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
-        exchange.caller = opened.subject();
+        exchange.caller = route == Route.LIST_ORDERS ? opened.subject() : "";
         if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
@@ -175,6 +175,7 @@ public final class Api implements RequestHandler {
         @Nullable
         String requestId;
 
+        /** Kept only if the answer names it. */
         String caller = "";
 
         Exchange(@Nullable Route route, Consumer<Outbound> respond) {

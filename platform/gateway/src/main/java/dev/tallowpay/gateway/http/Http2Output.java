@@ -82,9 +82,9 @@ final class Http2Output {
         Frames.headers(frames(), stream.id, fields(HttpResponseStatus.CONTINUE.code()), false);
     }
 
-    void answer(Http2Stream stream, Outbound answer, boolean headOnly) {
-        Frames.headers(frames(), stream.id, fields(answer), headOnly);
-        if (headOnly || send(stream, answer.body())) {
+    void answer(Http2Stream stream, Outbound answer) {
+        Frames.headers(frames(), stream.id, fields(answer), stream.headOnly);
+        if (stream.headOnly || send(stream, answer.body())) {
             onSent.accept(stream);
         } else {
             stream.body = answer.body();

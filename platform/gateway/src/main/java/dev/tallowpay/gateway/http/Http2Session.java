@@ -16,9 +16,6 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +38,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private final Http2Input input;
     private final HeaderDecoder headers = new HeaderDecoder();
     private final LinkWatch link;
-    private final Map<Integer, Http2Stream> streams = new HashMap<>();
+    private final Http2Streams streams = new Http2Streams();
     private @Nullable ChannelHandlerContext context;
     private @Nullable Http2Output output;
     private Http2Output.@Nullable Stock dismissed;
@@ -135,7 +132,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
         input.discard();
-        List.copyOf(streams.values()).forEach(this::close);
+        streams.snapshot().forEach(this::close);
     }
 
     @Override
@@ -175,8 +172,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private Http2Stream open(int id) {
-        Http2Stream stream = new Http2Stream(id);
-        streams.put(id, stream);
+        Http2Stream stream = new Http2Stream(id, connection, this);
+        streams.add(stream);
         connection.requestBegan();
         return stream;
     }
@@ -260,22 +257,17 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private void serve(Http2Stream stream, Inbound request) {
-        boolean headOnly = request.methodIs(HttpMethod.HEAD.name());
+        stream.headOnly = request.methodIs(HttpMethod.HEAD.name());
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
-        connection.all().handler().handle(request, new Responder(connection) {
-            @Override
-            void send(Outbound answer) {
-                respond(stream, answer, headOnly);
-            }
-        });
+        connection.all().handler().handle(request, stream);
     }
 
-    private void respond(Http2Stream stream, Outbound answer, boolean headOnly) {
+    void respond(Http2Stream stream, Outbound answer) {
         stream.serving = null;
         connection.requestEnded();
         if (!stream.closed) {
-            output().answer(stream, answer, headOnly);
+            output().answer(stream, answer);
             Dismissal dismissal = answer.dismissal();
             if (dismissal != null && decoding) {
                 dismissed = output().stock(answer, dismissal);
@@ -306,7 +298,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private void close(Http2Stream stream) {
         stream.closed = true;
-        streams.remove(stream.id);
+        streams.remove(stream);
         output().forget(stream);
         Inbound unfinished = stream.receiving;
         if (unfinished != null) {
@@ -321,7 +313,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void cancelRequests() {
-        List.copyOf(streams.values()).forEach(this::cancel);
+        streams.snapshot().forEach(this::cancel);
     }
 
     private void cancel(Http2Stream stream) {
@@ -402,7 +394,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void abandonRequestsFrom(long sweep) {
-        for (Http2Stream stream : List.copyOf(streams.values())) {
+        for (Http2Stream stream : streams.snapshot()) {
             Inbound slow = stream.receiving;
             if (slow != null && stream.receivingSinceSweep <= sweep) {
                 slow.spoil(Defect.TOO_SLOW);
@@ -432,7 +424,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void beforeFlush() {
         output().write();
-        if (closing && streams.isEmpty()) {
+        if (closing && streams.size() == 0) {
             connection.closeWhenWritten(context());
         }
     }

@@ -3,10 +3,11 @@ package dev.tallowpay.gateway.http;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 request, from its headers until its answer has been sent or it is reset. */
-final class Http2Stream {
+final class Http2Stream extends Responder {
     static final long ANY_LENGTH = -1;
 
     final int id;
+    private final Http2Session session;
 
     /** The request, while its body has not all come. */
     @Nullable
@@ -16,6 +17,7 @@ final class Http2Stream {
     @Nullable
     Cancellation serving;
 
+    boolean headOnly;
     boolean malformed;
     long receivingSinceSweep;
     long declaredBodyBytes = ANY_LENGTH;
@@ -30,7 +32,14 @@ final class Http2Stream {
     /** What the caller has added to this stream's window. */
     long grantedBytes;
 
-    Http2Stream(int id) {
+    Http2Stream(int id, Connection connection, Http2Session session) {
+        super(connection);
         this.id = id;
+        this.session = session;
+    }
+
+    @Override
+    void send(Outbound answer) {
+        session.respond(this, answer);
     }
 }

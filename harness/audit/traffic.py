@@ -36,7 +36,7 @@ class Traffic:
         self.before_upgrade = forking.Event()
         callers = CALLERS[load.callers]
         cost = TLS_COST if cluster.tier("gateway")[0].url.startswith("https") else 1
-        count = -(-load.rate_per_s * cost // RATE_PER_WORKER)
+        count = -(-load.rate_per_s * cost * callers.cost // RATE_PER_WORKER)
         self._jobs = [
             Assignment(
                 name=f"w{index}",

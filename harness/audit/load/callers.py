@@ -12,6 +12,8 @@ class Callers:
     varied: bool
     patience_s: float
     shares: dict[Manner, float]
+    # Of a request to the generator. When a gateway dies, all who waited there act at once.
+    cost: int = 1
 
 
 CALLERS = {
@@ -30,5 +32,6 @@ CALLERS = {
             Manner.WAITING: 15,
             Manner.LEAVING: 5,
         },
+        cost=2,
     ),
 }

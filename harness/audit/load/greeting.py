@@ -42,11 +42,15 @@ class _Listener(asyncio.Protocol):
         self.acknowledged.set()
 
 
-async def greet(gateway: Gateway, asks: bool = False) -> Reply:
+async def greet(
+    gateway: Gateway, asks: bool = False, connected: asyncio.Event | None = None
+) -> Reply:
     give_up = asyncio.get_running_loop().time() + GREETING_LIMIT_S
     listener = (await gateway.dial(_Listener, "h2", GREETING_LIMIT_S)).connection
     if listener is None:
         return Reply.NONE
+    if connected:
+        connected.set()
     listener.transport.write(frames.opening({_ROOM_SETTING: 1} if asks else {}))
     with closing(listener.transport), suppress(TimeoutError):
         async with asyncio.timeout_at(give_up):

@@ -16,6 +16,7 @@ SPARE_S, BOOKED_SPARE_S = 0.4, 0.2
 SHORTEST_SPAN_S, LONGEST_SPAN_S = 25.0, 100.0
 MOST_OTHERS_GREETED = 3
 MOST_REFUSALS = 9
+YOUNG_S, YOUNG_SPREAD = 0.2, 7.5
 
 
 class _Next(Enum):
@@ -34,6 +35,7 @@ class PoliteCall:
         self._give_up = devices.clock.now() + patience_s
         self._number = 1
         self._ticket = ""
+        self._was_disconnected = False
         self._refusing: list[Gateway] = []
         # Whether each of the other gateways replied to the survey of the last attempt.
         self._heard: dict[Gateway, bool] = {}
@@ -77,9 +79,25 @@ class PoliteCall:
             if self._call.manner == Manner.ROAMING:
                 self._gateway = self._devices.random.choice(self._devices.gateways)
             return _Next.SEND if await self._wait(hint_s(attempt), BOOKED_SPARE_S) else _Next.END
+        age_s = attempt.ended - attempt.sent
+        closed = not attempt.status and age_s < attempt.deadline_s
+        if closed and not (self._was_disconnected or self._heard):
+            return await self._after_disconnection(age_s)
         if attempt.status and not (unread and await self._wait(hint_s(attempt))):
             return _Next.END
         return await self._after_silence()
+
+    async def _after_disconnection(self, age_s: float) -> _Next:
+        self._was_disconnected = True
+        self._gateway = (self._others() or [self._gateway])[0]
+        if age_s < YOUNG_S:
+            self._number += 1
+            pause_s = self._devices.random.uniform(0, YOUNG_SPREAD * age_s)
+            return _Next.SEND if await self._wait(pause_s) else _Next.END
+        if await greet(self._gateway, asks=True) != Reply.ROOM:
+            return await self._after_silence()
+        self._number += 1
+        return _Next.SEND_ANYWAY
 
     async def _after_refusal(self) -> _Next:
         self._refusing.append(self._gateway)
@@ -99,10 +117,11 @@ class PoliteCall:
     async def _after_no_connection(self) -> _Next:
         if not (refuge := self._refuge()):
             return await self._find_room(1)
-        own = asyncio.create_task(self._reply_s(self._gateway))
+        connected = asyncio.Event()
+        own = asyncio.create_task(greet(self._gateway, connected=connected))
         other_s = await self._reply_s(refuge)
         await asyncio.wait([own], timeout=min(other_s, GREETING_LIMIT_S))
-        if own.done() and own.result() < inf:
+        if connected.is_set() and await own != Reply.NONE:
             return await self._after_slow_connection()
         own.cancel()
         self._gateway = refuge

@@ -1,7 +1,7 @@
 package dev.tallowpay.raft.fence;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.raft.InPlace;
 import dev.tallowpay.raft.wire.Batch;
 import java.util.function.LongSupplier;
 
@@ -29,11 +29,7 @@ public final class Fence {
 
     /** The entry that opens a term is a batch with no commands, at time zero. */
     public static Batch open(ByteString payload) {
-        try {
-            return Batch.parseFrom(payload);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("malformed log entry", e);
-        }
+        return InPlace.parse(Batch.parser(), payload);
     }
 
     public static boolean inTime(Batch batch, int command) {

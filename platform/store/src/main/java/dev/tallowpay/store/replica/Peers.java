@@ -1,9 +1,10 @@
 package dev.tallowpay.store.replica;
 
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.raft.InPlace;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
-import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.folder.Seat;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +55,7 @@ final class Peers {
             if (from < 0) {
                 return;
             }
-            Message message = Trusted.parse(Message.parser(), bytes);
+            Message message = InPlace.parse(Message.parser(), UnsafeByteOperations.unsafeWrap(bytes));
             if (message.getCluster() != seat.cluster()) {
                 ofOtherCluster = peer;
                 return;

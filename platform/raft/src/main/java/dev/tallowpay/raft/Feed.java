@@ -124,7 +124,11 @@ final class Feed {
             restart();
         }
         while (!probing && next <= log.last().index() && unacknowledgedBytes < WINDOW_BYTES) {
-            stream(log.read(next, MESSAGE_BYTES), readRound);
+            List<Entry> entries = log.read(next, MESSAGE_BYTES);
+            if (entries.isEmpty()) {
+                break;
+            }
+            stream(entries, readRound);
         }
         if (heartbeatDue || sentRound < readRound) {
             send(List.of(), readRound);

@@ -145,6 +145,11 @@ public final class Raft {
         }
     }
 
+    /** Has the next flush sync the storage, although the core has changed nothing in it. */
+    public void requestSync() {
+        log.touch();
+    }
+
     /** Whether this replica leads, knows what is committed, and is not handing over. */
     public boolean serving() {
         return leader != null && leader.serving();

@@ -172,6 +172,10 @@ final class RaftLog {
         marks.committed(commit);
     }
 
+    void touch() {
+        dirty = true;
+    }
+
     /** Starts a sync if one is needed and none is in flight, so changes made meanwhile share the next. */
     void sync() {
         if (syncing || !dirty) {

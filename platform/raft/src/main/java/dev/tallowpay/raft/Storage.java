@@ -20,7 +20,10 @@ public interface Storage {
     /** For an index from the base to the last, both included. */
     long termAt(long index);
 
-    /** Entries from {@code from} to at most {@code to}, ending with the one that reaches {@code maxBytes}. */
+    /**
+     * Entries from {@code from} to at most {@code to}, ending with the one that reaches {@code maxBytes}, or before one
+     * that is damaged. The host then drops that part of the log, and whoever needs it gets a snapshot.
+     */
     List<Entry> read(long from, long to, int maxBytes);
 
     void append(Entry entry);

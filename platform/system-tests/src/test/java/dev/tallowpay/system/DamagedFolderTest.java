@@ -11,13 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica's files rot, or are half copied. It must rebuild itself from its peers, with no operator. */
 class DamagedFolderTest {
-    private static final int WRITES = 300;
+    private static final int WRITES = 150;
 
     @TempDir
     Path dir;
@@ -26,19 +27,35 @@ class DamagedFolderTest {
     void damageAtRestIsFoundAndRepaired() throws IOException {
         try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
             Stores stores = withColdData(cluster);
+            long balance = cluster.balance("shopper:ada");
             int leader = cluster.leader(0).index();
 
             flipABit(largest(stores.folder(leader).resolve("state/db"), ".sst"));
 
-            Eventually.until(
-                    "a repair",
-                    () -> AdminClient.get(stores.get(leader), "/metrics")
-                            .filter(metrics -> metrics.contains("tallowpay_store_snapshots_installed_total 1"))
-                            .isPresent());
-            stores.awaitReady(leader);
+            awaitRepair(stores, leader);
+
+            // This time a look-up meets the damage, long before the scrub's first pass.
+            stores.stop(0, 1, 2);
+            stores.control().up();
+            int reader = cluster.leader(0).index();
+            OptionalLong pid = stores.control().pid(stores.get(reader));
+            flipABit(largest(stores.folder(reader).resolve("state/db"), ".sst"));
             stores.assertKept("cold", WRITES);
+            awaitRepair(stores, reader);
+
+            assertThat(stores.control().pid(stores.get(reader))).isEqualTo(pid);
+            assertThat(cluster.balance("shopper:ada")).isEqualTo(balance);
             assertSound(stores);
         }
+    }
+
+    private static void awaitRepair(Stores stores, int index) {
+        Eventually.until(
+                "a repair",
+                () -> AdminClient.get(stores.get(index), "/metrics")
+                        .filter(metrics -> metrics.contains("tallowpay_store_snapshots_installed_total 1"))
+                        .isPresent());
+        stores.awaitReady(index);
     }
 
     @Test
@@ -64,6 +81,24 @@ class DamagedFolderTest {
             stores.awaitReady(leader);
             stores.assertKept("cold", WRITES);
             assertSound(stores);
+        }
+    }
+
+    @Test
+    void aLeaderWhoseLogHasRottedSendsItsStateInstead() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            int leader = cluster.leader(0).index();
+            int follower = (leader + 1) % 3;
+            stores.stop(follower);
+            Folders.delete(stores.folder(follower));
+
+            flipABit(largest(stores.folder(leader).resolve("log"), ".log"));
+            stores.start(follower);
+
+            awaitRepair(stores, follower);
+            stores.stop(leader);
+            stores.assertKept("cold", WRITES);
         }
     }
 

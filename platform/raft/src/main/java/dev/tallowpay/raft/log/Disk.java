@@ -6,7 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /**
- * The two calls on which durability rests. The log only ever appends to a file, on one I/O thread, and
+ * The two calls on which durability rests. The log writes each file from front to back, on one I/O thread, and
  * makes both calls through this interface, so that tests can fill, slow or cut the power of a disk.
  */
 public interface Disk {

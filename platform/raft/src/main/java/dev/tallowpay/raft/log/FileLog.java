@@ -10,6 +10,7 @@ import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -30,6 +31,9 @@ public final class FileLog implements Storage, AutoCloseable {
 
     private static final int FRAME_BUFFER_BYTES = 128 << 10;
 
+    /** The newest segment that has something on the disk, and how much. */
+    private record End(long segment, int bytes) {}
+
     private final Path folder;
     private final int segmentBytes;
     private final Executor owner;
@@ -43,8 +47,8 @@ public final class FileLog implements Storage, AutoCloseable {
     private ByteBuffer spare = ByteBuffer.allocate(FRAME_BUFFER_BYTES);
     /** The last entry of the frame in flight that has not been replaced since. */
     private long writingThrough;
-    /** The newest segment that has something on the disk. */
-    private long durableSegment;
+
+    private volatile End durableEnd;
 
     private long condemnedThrough;
 
@@ -54,7 +58,11 @@ public final class FileLog implements Storage, AutoCloseable {
         this.owner = owner;
         this.index = index;
         recent = new RecentEntries(index.last().index() + 1);
-        writer = new LogWriter(folder, disk);
+        durableEnd = index.segments().stream()
+                .filter(segment -> segment.bytes() > 0)
+                .map(segment -> new End(segment.number(), segment.bytes()))
+                .reduce(new End(0, 0), (_, later) -> later);
+        writer = new LogWriter(folder, segmentBytes, disk);
     }
 
     /**
@@ -102,6 +110,10 @@ public final class FileLog implements Storage, AutoCloseable {
             List<Entry> run = next >= recent.firstIndex()
                     ? List.of(recent.get(next))
                     : index.holding(next).read(next, Math.min(to, recent.firstIndex() - 1), maxBytes - bytes);
+            if (run.isEmpty()) {
+                condemn(index.holding(next).file());
+                break;
+            }
             for (Entry entry : run) {
                 entries.add(entry);
                 bytes += entry.getPayload().size();
@@ -144,7 +156,7 @@ public final class FileLog implements Storage, AutoCloseable {
         frame.position(LogFormat.FRAME_HEADER_BYTES);
         Deque<Segment> segments = index.segments();
         Segment newest = segments.peekLast();
-        if (newest == null || newest.bytes() >= segmentBytes || newest.count() >= SEGMENT_ENTRIES) {
+        if (newest == null || newest.bytes() >= segmentBytes || newest.count() >= SEGMENT_ENTRIES || endsInDamage()) {
             segments.addLast(new Segment(folder, newest == null ? 1 : newest.number() + 1));
         }
         if (segments.getLast().bytes() == 0) {
@@ -167,8 +179,9 @@ public final class FileLog implements Storage, AutoCloseable {
         frame = spare.clear();
         spare = sealed.capacity() == FRAME_BUFFER_BYTES ? sealed : ByteBuffer.allocate(FRAME_BUFFER_BYTES);
         writingThrough = last().index();
+        End end = new End(segment.number(), segment.bytes());
         Runnable finish = () -> {
-            durableSegment = segment.number();
+            durableEnd = end;
             recent.evictThrough(writingThrough);
             done.run();
         };
@@ -180,30 +193,37 @@ public final class FileLog implements Storage, AutoCloseable {
         Segment oldest = index.segments().peekFirst();
         if (oldest != null
                 && (index.segments().size() > keep || oldest.number() <= condemnedThrough)
-                && oldest.number() < durableSegment
+                && oldest.number() < durableEnd.segment()
                 && (oldest.count() == 0 || oldest.lastIndex() <= through)) {
             writer.deleteThrough(index.dropOldest());
         }
     }
 
-    /** The files that take no more writes. Any thread may ask. */
-    public List<Path> finishedSegments() throws IOException {
-        List<Long> numbers = Recovery.segmentNumbers(folder);
-        return numbers.stream()
-                .filter(number -> number < numbers.getLast())
+    /** The files that hold something durable. Any thread may ask. */
+    public List<Path> files() throws IOException {
+        return Recovery.segmentNumbers(folder).stream()
+                .filter(number -> number <= durableEnd.segment())
                 .map(number -> new Segment(folder, number).file())
                 .toList();
     }
 
-    /** Checks every byte of a finished segment. */
-    public static void verify(Path segment) throws IOException {
-        Recovery.verify(segment);
+    /** Checks every durable byte of one of those. Any thread may do it. */
+    public void verify(Path segment) throws IOException {
+        End end = durableEnd;
+        Recovery.verify(segment, Recovery.numberOf(segment) == end.segment() ? end.bytes() : Files.size(segment));
     }
 
     /** Has {@link #compact} drop a damaged segment as soon as its entries are not needed, however few are left. */
     public void condemn(Path segment) {
-        LOG.log(Level.ERROR, "{0} is damaged, and will be dropped once the state holds its entries", segment);
-        condemnedThrough = Math.max(condemnedThrough, Recovery.numberOf(segment));
+        if (Recovery.numberOf(segment) > condemnedThrough) {
+            LOG.log(Level.ERROR, "{0} is damaged, and will be dropped once the state holds its entries", segment);
+            condemnedThrough = Recovery.numberOf(segment);
+        }
+    }
+
+    /** Whether it takes a sync, which begins another segment, before a condemned one can go. */
+    public boolean endsInDamage() {
+        return condemnedThrough > 0 && index.segments().getLast().number() <= condemnedThrough;
     }
 
     public long bytes() {

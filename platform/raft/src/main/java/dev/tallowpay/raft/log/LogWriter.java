@@ -29,14 +29,22 @@ final class LogWriter implements AutoCloseable {
             Thread.ofPlatform().name("log").daemon().factory());
 
     /** Freeing a segment's blocks can take 50 ms, and all three replicas do it at the same entry. */
-    private final ExecutorService deleter = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("log-delete").daemon().factory());
+    private final ExecutorService chores = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-files").daemon().factory());
+
+    private final SpareSegment spare;
 
     private @Nullable Path openFile;
+    /** Of the open file. Zeros may follow. */
+    private long written;
+
+    private boolean wasSpare;
+
     private @Nullable FileChannel channel;
     private volatile boolean failing;
 
-    LogWriter(Path folder, Disk disk) {
+    LogWriter(Path folder, int segmentBytes, Disk disk) {
+        spare = new SpareSegment(folder, segmentBytes, chores);
         this.folder = folder;
         this.disk = disk;
     }
@@ -70,6 +78,8 @@ final class LogWriter implements AutoCloseable {
             }
             disk.write(file, out, frame.duplicate(), offset);
             disk.sync(file, out, (long) offset + frame.limit());
+            written = (long) offset + frame.limit();
+            spare.segmentReached(written);
             if (failing) {
                 failing = false;
                 LOG.log(Level.INFO, "The log in {0} can be written again", folder);
@@ -86,12 +96,22 @@ final class LogWriter implements AutoCloseable {
 
     private FileChannel open(Path file) throws IOException {
         if (channel == null || !file.equals(openFile)) {
-            closeFile();
+            finishFile();
+            wasSpare |= spare.become(file);
             channel = FileChannel.open(file, CREATE, WRITE);
             Folders.sync(folder);
             openFile = file;
         }
         return channel;
+    }
+
+    /** Only the newest segment may hold anything but whole frames, so the zeros go before another begins. */
+    private void finishFile() throws IOException {
+        if (channel != null && openFile != null && wasSpare) {
+            channel.truncate(written).force(true);
+            wasSpare = false;
+        }
+        closeFile();
     }
 
     private void closeFile() throws IOException {
@@ -103,7 +123,7 @@ final class LogWriter implements AutoCloseable {
 
     /** Deletes every segment up to this one, oldest first, so that a failure never leaves a gap. */
     void deleteThrough(Segment segment) {
-        deleter.execute(() -> {
+        chores.execute(() -> {
             long oldest = segment.number();
             while (Files.exists(new Segment(folder, oldest - 1).file())) {
                 oldest--;
@@ -123,10 +143,10 @@ final class LogWriter implements AutoCloseable {
     @Override
     public void close() throws IOException {
         thread.shutdown();
-        deleter.shutdown();
+        chores.shutdown();
         try {
             thread.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-            deleter.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            chores.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -40,13 +40,13 @@ final class Recovery {
         return recovery.index;
     }
 
-    /** Holds a segment that takes no more writes against its checksums. */
-    static void verify(Path segment) throws IOException {
+    /** Holds the beginning of a segment against its checksums. */
+    static void verify(Path segment, long bytes) throws IOException {
         try (FileChannel channel = FileChannel.open(segment, READ);
                 Arena arena = Arena.ofConfined()) {
-            ByteBuffer file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+            ByteBuffer file = channel.map(FileChannel.MapMode.READ_ONLY, 0, Math.min(bytes, channel.size()), arena)
                     .asByteBuffer();
-            for (int at = 0; at == 0 || at < file.limit(); at = LogFormat.frameEnd(file, at)) {
+            for (int at = 0; at == 0 || at < bytes; at = LogFormat.frameEnd(file, at)) {
                 if (!LogFormat.frameStartsAt(file, numberOf(segment), at)
                         || records(file, at).isEmpty()) {
                     throw new CorruptLogException(segment, "bad frame at byte " + at);
@@ -96,7 +96,11 @@ final class Recovery {
                 }
             }
             if (channel.size() > segment.bytes()) {
-                LOG.log(Level.INFO, "Cutting a torn write from {0} at byte {1}", segment.file(), segment.bytes());
+                LOG.log(
+                        Level.INFO,
+                        "Cutting what follows the last whole frame of {0}, at byte {1}",
+                        segment.file(),
+                        segment.bytes());
                 channel.truncate(segment.bytes());
             }
             if (newest) {

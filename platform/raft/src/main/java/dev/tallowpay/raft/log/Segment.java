@@ -2,7 +2,7 @@ package dev.tallowpay.raft.log;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +70,7 @@ final class Segment {
         count = Math.clamp(index - firstIndex + 1, 0, count);
     }
 
-    /** Reads a run of written entries with one call to the disk; at least one, and about {@code maxBytes}. */
+    /** Reads a run of written entries with one call to the disk; about {@code maxBytes}. It ends before a damaged one. */
     List<Entry> read(long from, long to, int maxBytes) {
         int first = (int) (from - firstIndex);
         int limit = (int) (Math.min(to, lastIndex()) - firstIndex) + 1;
@@ -79,13 +79,14 @@ final class Segment {
             end++;
         }
         try (FileChannel channel = FileChannel.open(file, READ)) {
-            int lastLength = read(channel, offsets[end - 1], 4).getInt(0);
+            ByteBuffer length = read(channel, offsets[end - 1], Integer.BYTES);
+            int lastLength = length.limit() < Integer.BYTES ? 0 : length.getInt(0);
             int spanEnd = Math.clamp(
                     (long) offsets[end - 1] + LogFormat.RECORD_HEADER_BYTES + lastLength, offsets[end - 1], bytes);
             ByteBuffer span = read(channel, offsets[first], spanEnd - offsets[first]);
             List<Entry> entries = new ArrayList<>(end - first);
-            for (int i = first; i < end; i++) {
-                entries.add(entry(span, offsets[i] - offsets[first], firstIndex + i));
+            for (int i = first; i < end && LogFormat.recordIntact(span, offsets[i] - offsets[first]); i++) {
+                entries.add(entry(span, offsets[i] - offsets[first]));
             }
             return entries;
         } catch (IOException e) {
@@ -93,14 +94,11 @@ final class Segment {
         }
     }
 
-    private Entry entry(ByteBuffer span, int offset, long index) throws CorruptLogException {
-        if (!LogFormat.recordIntact(span, offset)) {
-            throw new CorruptLogException(file, "entry " + index + " fails its checksum");
-        }
+    private static Entry entry(ByteBuffer span, int offset) {
         LogFormat.Stored stored = LogFormat.record(span, offset);
         return Entry.newBuilder()
                 .setTerm(stored.position().term())
-                .setPayload(ByteString.copyFrom(stored.payload()))
+                .setPayload(UnsafeByteOperations.unsafeWrap(stored.payload()))
                 .build();
     }
 

@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Reply;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,10 @@ final class Delivery {
         for (Entry entry : log.read(delivered + 1, Math.min(commit, delivered + most), JOB_BYTES)) {
             delivered++;
             entries.add(new Applier.Committed(delivered, entry, writes.take(delivered, entry.getTerm())));
+        }
+        if (entries.isEmpty() && delivered < commit) {
+            applier.reportDamage(
+                    new IOException("entry " + (delivered + 1) + ", which it needs next, fails its checksum"));
         }
         return entries;
     }

@@ -114,8 +114,7 @@ public final class Replica implements Role {
                 List.of(
                         new Scrub.Shelf(
                                 applier::files, StateFiles::verify, (_, finding) -> applier.reportDamage(finding)),
-                        new Scrub.Shelf(
-                                log::finishedSegments, FileLog::verify, (file, _) -> post(() -> log.condemn(file)))),
+                        new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
         console = new StoreConsole(node, this::take, applier, folder.snapshots());
@@ -225,6 +224,9 @@ public final class Replica implements Role {
     }
 
     private void compact() {
+        if (log.endsInDamage()) {
+            raft.requestSync();
+        }
         long own = Math.min(applier.progress().durableIndex(), delivery.delivered());
         log.compact(Math.min(own, Math.min(raft.neededAfter(), snapshots.neededAfter())), KEEP_SEGMENTS);
         log.compact(own, MAX_SEGMENTS);

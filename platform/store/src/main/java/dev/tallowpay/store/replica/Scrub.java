@@ -27,7 +27,7 @@ final class Scrub implements AutoCloseable {
     /** One kind of file. */
     record Shelf(Listing listing, FileCheck check, BiConsumer<Path, IOException> damaged) {}
 
-    /** The finished files that are in use now. */
+    /** The files that are in use now. */
     interface Listing {
         List<Path> files() throws IOException;
     }

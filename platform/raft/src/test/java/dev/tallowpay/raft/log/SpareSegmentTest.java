@@ -1,0 +1,96 @@
+package dev.tallowpay.raft.log;
+
+import static dev.tallowpay.raft.log.FileLogFixture.entries;
+import static dev.tallowpay.raft.log.FileLogFixture.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.raft.wire.Entry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SpareSegmentTest {
+    private static final int SEGMENT_BYTES = 4 << 20;
+
+    @TempDir
+    Path folder;
+
+    private final List<Entry> written = new ArrayList<>();
+
+    @Test
+    void aLogThatEndsInZerosOpensWholeAndCarriesOn() throws Exception {
+        FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
+        for (int run = 0; run < 2; run++) {
+            try (FileLog log = fixture.open()) {
+                assertThat(entries(log).equals(written)).as("all entries").isTrue();
+                writeUntilASpareIsInUse(fixture, log);
+            }
+        }
+    }
+
+    @Test
+    void aSegmentThatEndsEarlyLosesItsZerosBeforeTheNextBegins() throws Exception {
+        FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
+        try (FileLog log = fixture.open()) {
+            writeUntilASpareIsInUse(fixture, log);
+            write(fixture, log, 40_000, "x");
+            write(fixture, log, 1, "in the next segment");
+
+            Path endedEarly = log.files().reversed().get(1);
+            assertThat(Files.size(endedEarly)).isLessThan(SEGMENT_BYTES);
+            log.verify(endedEarly);
+        }
+        try (FileLog log = fixture.open()) {
+            assertThat(entries(log).equals(written)).as("all entries").isTrue();
+        }
+    }
+
+    @Test
+    void aFinishedSegmentThatIsFoundDamagedIsDroppedOnceTheStateHoldsIt() throws Exception {
+        FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
+        try (FileLog log = fixture.open()) {
+            writeUntilASpareIsInUse(fixture, log);
+            Path oldest = log.files().getFirst();
+            byte[] bytes = Files.readAllBytes(oldest);
+            bytes[bytes.length - 1] ^= 1;
+            Files.write(oldest, bytes);
+            assertThatThrownBy(() -> log.verify(oldest)).isInstanceOf(CorruptLogException.class);
+
+            log.condemn(oldest);
+            log.compact(0, 100);
+            assertThat(log.base().index()).isZero();
+            log.compact(log.last().index(), 100);
+            assertThat(log.base().index()).isPositive();
+        }
+        fixture.open().close();
+    }
+
+    private void writeUntilASpareIsInUse(FileLogFixture fixture, FileLog log) throws Exception {
+        do {
+            write(fixture, log, 1, "y".repeat(SEGMENT_BYTES / 5));
+            Thread.sleep(50);
+        } while (segmentFileBytes(fixture) == log.bytes());
+    }
+
+    private void write(FileLogFixture fixture, FileLog log, int count, String text) throws InterruptedException {
+        for (int i = 0; i < count; i++) {
+            written.add(entry(1, text));
+            log.append(written.getLast());
+        }
+        fixture.sync(log);
+    }
+
+    private static long segmentFileBytes(FileLogFixture fixture) throws IOException {
+        return fixture.files().stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+}

@@ -14,5 +14,5 @@ gateway:
     - -XX:Tier2BackedgeNotifyFreqLog=19
 # Pricing gathers the gateways' calls into batches, so the tiers behind it need not wait.
 pricing: {nodes: 120, heap_mib: 256, turn_pause: 2ms, jvm_flags: *flags}
-ledger: {nodes: 60, heap_mib: 128, jvm_flags: *flags}
-store: {nodes: 30, heap_mib: 768, jvm_flags: *flags}
+ledger: {nodes: 60, heap_mib: 128, turn_pause: 500us, jvm_flags: *flags}
+store: {nodes: 30, heap_mib: 768, turn_pause: 500us, jvm_flags: *flags}

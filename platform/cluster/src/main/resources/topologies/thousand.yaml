@@ -9,5 +9,5 @@ gateway:
     - -XX:TieredStopAtLevel=1
     - -XX:+UseTransparentHugePages
 pricing: {nodes: 480, heap_mib: 96, turn_pause: 2ms, jvm_flags: *flags}
-ledger: {nodes: 240, heap_mib: 64, jvm_flags: *flags}
-store: {nodes: 120, heap_mib: 192, jvm_flags: *flags}
+ledger: {nodes: 240, heap_mib: 64, turn_pause: 500us, jvm_flags: *flags}
+store: {nodes: 120, heap_mib: 192, turn_pause: 500us, jvm_flags: *flags}

@@ -9,7 +9,7 @@ import java.util.List;
  * @param nodes how many nodes {@code up} starts
  * @param spare further slots, which peers know of but which run only when started by name
  * @param retryShare retries that the tier takes for each first attempt
- * @param turnPause how long a busy loop rests between turns, so that the next turn finds a batch
+ * @param turnPause the least time between a loop's busy turns; one that is short of CPU takes up to 0.5 ms by itself
  * @param cpus the CPUs that the tier's nodes are confined to, or empty for all
  * @param jvmFlags added after the standard ones
  */

@@ -32,7 +32,7 @@ final class TopologyReader {
     private static final int MAX_NODES = 2_000;
     private static final long MAX_OPENING_CREDIT = 1_000_000_000_000L;
     private static final int DEFAULT_HEAP_MIB = 512;
-    private static final Duration DEFAULT_TURN_PAUSE = Duration.ofNanos(500_000);
+    private static final Duration DEFAULT_TURN_PAUSE = Duration.ZERO;
     private static final Duration MAX_TURN_PAUSE = Duration.ofMillis(20);
     private static final Pattern CPU_RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
     private static final Pattern DNS_NAME =

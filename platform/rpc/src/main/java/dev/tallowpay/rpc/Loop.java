@@ -51,6 +51,11 @@ public interface Loop extends Clock, Executor {
      */
     long previousPoll();
 
+    /** How short this loop or its machine is of CPU, from 0 to 1, and so how much latency a larger batch is worth. */
+    default double pressure() {
+        return 1;
+    }
+
     /** From now on the loop turns at least this often. Unlike a timer, that costs nothing while it turns anyway. */
     void limitSleep(Duration longest);
 

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * The {@link Loop} on Netty's epoll transport. A wake-up and a write cost far more than the calls
- * they carry, so after a busy turn the loop lets input gather instead of waking for each packet.
+ * they carry, so a loop that is short of CPU lets input gather after a busy turn, instead of waking for each packet.
  */
 final class TurnLoop implements Loop {
     /** To Netty, this means until there is input or a timer is due. */
@@ -22,24 +22,28 @@ final class TurnLoop implements Loop {
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
 
     private final RoughClock roughClock = new RoughClock(this);
+    /** The pause under full pressure. */
+    private static final long BUSY_PAUSE_NANOS = Duration.ofNanos(500_000).toNanos();
+
     private final Thread thread;
     private final ManualIoEventLoop netty;
-    private final long pauseNanos;
+    private final long leastPauseNanos;
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
     private long longestSleepNanos = UNTIL_WOKEN;
     private long previousPoll = System.nanoTime();
+    private double pressure = 1;
 
     TurnLoop(String name, Duration turnPause) {
-        pauseNanos = turnPause.toNanos();
+        leastPauseNanos = turnPause.toNanos();
         // Netty keeps its pools of buffers and other objects only for threads of this class.
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(false);
         netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
     }
 
-    /** The part of a frame's wait that was spent behind other work. The pause between turns would be there at any load. */
+    /** The part of a frame's wait that was spent behind other work. The pause between turns does not grow with overload. */
     long queuedPartOf(long waitedNanos) {
-        return Math.max(0, waitedNanos - pauseNanos);
+        return Math.max(0, waitedNanos - Math.max(leastPauseNanos, BUSY_PAUSE_NANOS));
     }
 
     void start() {
@@ -55,6 +59,8 @@ final class TurnLoop implements Loop {
     }
 
     private void run() {
+        // A topology that asks for long pauses has many nodes to a core, and watching would only add to that.
+        Pressure gauge = leastPauseNanos < BUSY_PAUSE_NANOS ? new Pressure(CpuTimes.read(nanos())) : null;
         while (!netty.isTerminated()) {
             long poll = nanos();
             roughClock.expire();
@@ -64,7 +70,11 @@ final class TurnLoop implements Loop {
                 runOrReport(action);
             }
             previousPoll = poll;
-            long pause = poll + pauseNanos - nanos();
+            if (gauge != null && wrote && gauge.due(poll)) {
+                gauge.update(CpuTimes.read(nanos()));
+                pressure = gauge.level();
+            }
+            long pause = poll + Math.max(leastPauseNanos, (long) (pressure * BUSY_PAUSE_NANOS)) - nanos();
             if (events > 0 && wrote && pause > SHORTEST_PAUSE_NANOS) {
                 LockSupport.parkNanos(pause);
             }
@@ -115,6 +125,11 @@ final class TurnLoop implements Loop {
     @Override
     public void atEndOfTurn(Runnable action) {
         endOfTurn.add(action);
+    }
+
+    @Override
+    public double pressure() {
+        return pressure;
     }
 
     @Override

@@ -99,7 +99,7 @@ final class Intake {
         } else if (writes.canPropose() || reads.needRound()) {
             long now = loop.nanos();
             if (now - nextRoundAt >= 0 || writes.fillEntry()) {
-                nextRoundAt = now + spacing.nanosAfter(gathered);
+                nextRoundAt = now + spacing.nanosAfter(gathered, loop.pressure());
                 gathered = 0;
                 writes.propose(clock);
                 reads.beginRound();

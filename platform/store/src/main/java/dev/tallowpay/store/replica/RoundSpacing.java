@@ -7,8 +7,8 @@ import java.net.InetAddress;
 import java.util.List;
 
 /**
- * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced out. A lone
- * caller hardly waits, and a crowd shares the cost.
+ * A round of replication costs three syncs and a dozen wake-ups whatever it carries, so rounds are spaced out when
+ * CPU is short. Even then a lone caller hardly waits, and a crowd shares the cost.
  */
 final class RoundSpacing {
     private static final long PER_REQUEST_NANOS = 1_000_000;
@@ -34,8 +34,12 @@ final class RoundSpacing {
         maxForRequestsNanos = replicasHere == replicas.size() ? MAX_FOR_REQUESTS_NANOS : MAX_ACROSS_MACHINES_NANOS;
     }
 
-    /** The time from a round with this many requests to the next. */
-    long nanosAfter(long requests) {
-        return Math.max(leastNanos, Math.min(maxForRequestsNanos, requests * PER_REQUEST_NANOS));
+    /**
+     * The time from a round with this many requests to the next. The first millisecond saves the most, so it grows with
+     * the square of the loop's pressure.
+     */
+    long nanosAfter(long requests, double pressure) {
+        long most = Math.max(leastNanos, Math.min(maxForRequestsNanos, requests * PER_REQUEST_NANOS));
+        return (long) (pressure * pressure * most);
     }
 }

@@ -19,21 +19,29 @@ class RoundSpacingTest {
     void fortyShardsOnOneMachineTake75RoundsASecondEach() {
         RoundSpacing spacing = spacing(120, index -> "127.0.0." + (1 + index));
 
-        assertThat(spacing.nanosAfter(1)).isEqualTo(1_000 * MILLI / 75);
-        assertThat(spacing.nanosAfter(1_000)).isEqualTo(1_000 * MILLI / 75);
+        assertThat(spacing.nanosAfter(1, 1)).isEqualTo(1_000 * MILLI / 75);
+        assertThat(spacing.nanosAfter(1_000, 1)).isEqualTo(1_000 * MILLI / 75);
     }
 
     @Test
     void spreadOverMachinesTheyWaitOnlyForACrowd() {
         RoundSpacing spacing = spacing(120, index -> "192.0.2." + index % 40);
 
-        assertThat(spacing.nanosAfter(1)).isEqualTo(MILLI);
-        assertThat(spacing.nanosAfter(1_000)).isEqualTo(3 * MILLI);
+        assertThat(spacing.nanosAfter(1, 1)).isEqualTo(MILLI);
+        assertThat(spacing.nanosAfter(1_000, 1)).isEqualTo(3 * MILLI);
     }
 
     @Test
     void aCrowdWaitsLongerWhereOneMachinePaysForAllSyncs() {
-        assertThat(spacing(6, _ -> "127.0.0.1").nanosAfter(1_000)).isEqualTo(8 * MILLI);
+        assertThat(spacing(6, _ -> "127.0.0.1").nanosAfter(1_000, 1)).isEqualTo(8 * MILLI);
+    }
+
+    @Test
+    void withCpuToSpareNobodyWaits() {
+        RoundSpacing spacing = spacing(6, _ -> "127.0.0.1");
+
+        assertThat(spacing.nanosAfter(1_000, 0)).isZero();
+        assertThat(spacing.nanosAfter(1_000, 0.5)).isEqualTo(2 * MILLI);
     }
 
     private static RoundSpacing spacing(int replicas, IntFunction<String> address) {

@@ -1,0 +1,51 @@
+package dev.tallowpay.rpc;
+
+/**
+ * How short a loop is of CPU, from 0 to 1. Batching buys CPU with latency, so it follows this: while the loop and its
+ * machine have CPU to spare, nothing waits. Batching in turn lowers it, and the two settle where there is just enough
+ * slack. journal/batching.md has the measurements.
+ */
+final class Pressure {
+    private static final long PERIOD_NANOS = 100_000_000;
+
+    /** The busy shares between which pressure rises from 0 to 1. */
+    private record Ramp(double from, double to) {
+        double at(double busy) {
+            return Math.clamp((busy - from) / (to - from), 0, 1);
+        }
+    }
+
+    private static final Ramp LOOP = new Ramp(0.75, 0.95);
+
+    /** Lower, because threads queue for a core before all cores are busy. */
+    private static final Ramp MACHINE = new Ramp(0.7, 0.9);
+
+    /** Of the way to each new reading. It rises faster, since late batching costs capacity when that is needed. */
+    private static final double RISE = 0.3;
+
+    private static final double FALL = 0.15;
+
+    private CpuTimes last;
+    private double level;
+
+    Pressure(CpuTimes first) {
+        last = first;
+    }
+
+    double level() {
+        return level;
+    }
+
+    boolean due(long now) {
+        return now - last.atNanos() >= PERIOD_NANOS;
+    }
+
+    void update(CpuTimes now) {
+        double elapsed = now.atNanos() - last.atNanos();
+        double reading = Math.max(
+                LOOP.at((now.wantedNanos() - last.wantedNanos()) / elapsed),
+                MACHINE.at(1 - (now.idleNanos() - last.idleNanos()) / elapsed));
+        level += (reading - level) * (reading > level ? RISE : FALL);
+        last = now;
+    }
+}

@@ -21,10 +21,10 @@ final class TurnLoop implements Loop {
     /** A shorter pause would cost more in wake-ups than it saves. */
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofNanos(50_000).toNanos();
 
-    private final RoughClock roughClock = new RoughClock(this);
     /** The pause under full pressure. */
     private static final long BUSY_PAUSE_NANOS = Duration.ofNanos(500_000).toNanos();
 
+    private final RoughClock roughClock = new RoughClock(this);
     private final Thread thread;
     private final ManualIoEventLoop netty;
     private final long leastPauseNanos;

@@ -134,7 +134,8 @@ class FileLogDamageTest {
             bytes[firstFrameBytes - 1] ^= 1;
             Files.write(firstFile(), bytes);
 
-            assertThatThrownBy(() -> entries(log)).hasCauseInstanceOf(CorruptLogException.class);
+            assertThat(entries(log)).isEmpty();
+            assertThat(log.endsInDamage()).isTrue();
         }
     }
 

@@ -17,6 +17,7 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfer;
 import java.lang.System.Logger.Level;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,17 +59,27 @@ public record Exchange(Call call, Request request, Service store, Consumer<Reply
      *     only the decision and what the fingerprint covers. In return the store need not keep results.
      */
     public void write(BiConsumer<Response.Builder, Decision> applied, Branch.Builder... branches) {
-        Transaction.Builder transaction = Transaction.newBuilder()
-                .setOwner(request.getCaller())
-                .setOnce(OnceKey.newBuilder()
-                        .setKey(request.getKey())
-                        .setFingerprint(request.getFingerprint())
-                        .setRequestId(request.getRequestId())
-                        .setExpires(!Requests.movesMoney(request.getOperationCase())));
+        Transaction.Builder transaction =
+                Transaction.newBuilder().setOwner(request.getCaller()).setOnce(once());
         for (Branch.Builder branch : branches) {
             transaction.addBranches(branch);
         }
         ask(StoreRequest.newBuilder().setTransaction(transaction), answer -> decided(answer.getDecision(), applied));
+    }
+
+    /** Like {@link #write}, for a write that is only a transfer from the caller. */
+    public void transfer(BiConsumer<Response.Builder, Decision> applied, Transfer.Builder transfer) {
+        ask(
+                StoreRequest.newBuilder().setTransfer(transfer.setOnce(once())),
+                answer -> decided(answer.getDecision(), applied));
+    }
+
+    private OnceKey.Builder once() {
+        return OnceKey.newBuilder()
+                .setKey(request.getKey())
+                .setFingerprint(request.getFingerprint())
+                .setRequestId(request.getRequestId())
+                .setExpires(!Requests.movesMoney(request.getOperationCase()));
     }
 
     /** Reads the caller's own data. */

@@ -9,9 +9,8 @@ import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.Found;
-import dev.tallowpay.store.api.Mutation;
-import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.Transfers;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -20,16 +19,11 @@ import java.util.function.Predicate;
  * a cursor is a position in it, so a page costs the same however long the history is.
  */
 final class History {
-    private static final int FEED = 0;
 
     /** Orders are picked out of the events, which saves two rows a checkout. This many more are read to fill a page. */
     private static final int LOOK_AHEAD = 100;
 
     private History() {}
-
-    static Mutation append(Event.Builder event) {
-        return Ops.append(FEED, event.build().toByteString());
-    }
 
     static void listEvents(Exchange exchange) {
         Page page = exchange.request().getListEvents();
@@ -59,7 +53,7 @@ final class History {
     private static Read entries(Page page, int extra) {
         return Read.newBuilder()
                 .setPage(Read.Page.newBuilder()
-                        .setFeed(FEED)
+                        .setFeed(Transfers.ACCOUNT)
                         .setAfter(page.getAfter())
                         .setLimit(page.getLimit() + extra))
                 .build();

@@ -5,6 +5,7 @@ import static dev.tallowpay.domain.Decline.Reason.ISSUE_LIMIT_REACHED;
 import static dev.tallowpay.domain.Decline.Reason.REFUND_EXCEEDS_PAYMENT;
 import static dev.tallowpay.domain.Decline.Reason.TOTAL_DIFFERS;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Event;
@@ -20,8 +21,8 @@ import dev.tallowpay.domain.TopUp;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Decision;
-import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Ops;
+import dev.tallowpay.store.api.Transfers;
 import java.util.function.BiConsumer;
 
 /**
@@ -29,6 +30,14 @@ import java.util.function.BiConsumer;
  * sure to be turned down goes there, because its key may already have a result.
  */
 final class Payments {
+    private static final ByteString TOO_POOR =
+            Branches.decline(INSUFFICIENT_FUNDS).getResult();
+    private static final ByteString AT_ISSUE_LIMIT =
+            Branches.decline(ISSUE_LIMIT_REACHED).getResult();
+
+    /** What is refundable of an order whose credit has not arrived. */
+    private static final long NOT_SETTLED = -1;
+
     private final Accounts accounts;
 
     Payments(Accounts accounts) {
@@ -53,17 +62,10 @@ final class Payments {
                     .build();
             exchange.write(receipt, Branches.decline(differs));
         } else {
-            // A put, unlike an add, spares the merchant's shard a read.
-            Mutation refundable = Mutation.newBuilder()
-                    .setPut(Mutation.Put.newBuilder()
-                            .setRow(refundableRow(orderId))
-                            .setNumber(total))
-                    .build();
-            exchange.write(
+            exchange.transfer(
                     receipt,
-                    accounts.transfer(
-                            request.getCaller(), merchant, total, event(Event.Kind.ORDER, orderId), refundable),
-                    Branches.decline(INSUFFICIENT_FUNDS));
+                    accounts.transfer(request.getCaller(), merchant, total, Event.Kind.ORDER, orderId)
+                            .setDeclined(TOO_POOR));
         }
     }
 
@@ -79,12 +81,12 @@ final class Payments {
             exchange.write(refunded, reject(Rejection.Reason.UNKNOWN_ORDER));
             return;
         }
-        Counter refundable = Ops.row(refundableRow(orderId));
+        Counter refundable = refundable(orderId);
         exchange.write(
                 refunded,
-                reject(Rejection.Reason.ORDER_NOT_SETTLED).addConditions(Ops.missing(refundable.getRow())),
+                reject(Rejection.Reason.ORDER_NOT_SETTLED).addConditions(Ops.atMost(refundable, NOT_SETTLED)),
                 Branches.decline(REFUND_EXCEEDS_PAYMENT).addConditions(Ops.atMost(refundable, amount - 1)),
-                accounts.transfer(merchant, shopper, amount, event(Event.Kind.REFUND, orderId))
+                Transfers.asBranch(accounts.transfer(merchant, shopper, amount, Event.Kind.REFUND, orderId))
                         .addMutations(Ops.add(refundable, -amount)),
                 Branches.decline(INSUFFICIENT_FUNDS));
     }
@@ -92,20 +94,19 @@ final class Payments {
     void topUp(Exchange exchange) {
         TopUp topUp = exchange.request().getTopUp();
         String shopper = Party.SHOPPER.subject(topUp.getShopper());
-        exchange.write(
+        exchange.transfer(
                 (response, _) -> response.setToppedUp(topUp),
-                accounts.transfer(
-                        exchange.request().getCaller(), shopper, topUp.getAmount(), event(Event.Kind.TOP_UP, "")),
-                Branches.decline(ISSUE_LIMIT_REACHED));
+                accounts.transfer(exchange.request().getCaller(), shopper, topUp.getAmount(), Event.Kind.TOP_UP, "")
+                        .setDeclined(AT_ISSUE_LIMIT));
     }
 
-    /** The merchant's copy of an order. Its number is what has not been refunded yet. */
-    private static String refundableRow(String orderId) {
-        return "o" + orderId;
-    }
-
-    private static Event.Builder event(Event.Kind kind, String orderId) {
-        return Event.newBuilder().setKind(kind).setOrderId(orderId);
+    /** What has not been refunded yet: all that the merchant was credited, until a refund makes a row of it. */
+    private static Counter refundable(String orderId) {
+        return Counter.newBuilder()
+                .setRow("o" + orderId)
+                .setInitialCredit(orderId)
+                .setInitial(NOT_SETTLED)
+                .build();
     }
 
     private static Branch.Builder reject(Rejection.Reason reason) {

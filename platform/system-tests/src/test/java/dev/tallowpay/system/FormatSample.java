@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
  */
 final class FormatSample {
     static final String EXCHANGES = "exchanges.json";
+
+    /** Since format 2, data folders open only in the cluster that they name. */
+    static final String CLUSTER_ID = "cluster.id";
 
     /** The key is empty for anything but a keyed write. */
     record Exchange(String subject, String request, String key, String body, int status, JsonNode answer) {}
@@ -49,6 +53,7 @@ final class FormatSample {
             control.kill(control.slots());
             try (FileSystem zip = FileSystems.newFileSystem(Path.of(args[1]), Map.of("create", true))) {
                 Files.write(zip.getPath(EXCHANGES), new ObjectMapper().writeValueAsBytes(sample.exchanges));
+                Files.copy(control.dir().resolve(CLUSTER_ID), zip.getPath(CLUSTER_ID));
                 for (Slot store : control.slots(Tier.STORE)) {
                     copyFiles(control.dataDir(store), zip.getPath(store.name()));
                 }
@@ -69,19 +74,27 @@ final class FormatSample {
         }
     }
 
-    /** Every kind of write, and enough orders to seal chunks and move the merchant's rows out of its head. */
+    /** Every kind of write, a cart that is long to keep, and enough orders for whole statements. */
     private void write(String part) {
         String items = "\"merchant\": \"m1\", \"items\": [{\"sku\": \"" + part + "\", \"quantity\": 2}]";
         String line = "{\"merchant\": \"m1\", \"sku\": \"" + part + "\", \"quantity\": 3}";
         ask(MERCHANT, "PUT /v1/products/" + part, part + "-price", "{\"price\": 1299}");
         ask(SHOPPER, "POST /v1/cart/items", part + "-add", line);
+        for (String filler : List.of("a".repeat(100), "b".repeat(100), "c".repeat(100))) {
+            ask(MERCHANT, "PUT /v1/products/" + filler, part + filler, "{\"price\": 1}");
+            ask(SHOPPER, "POST /v1/cart/items", part + filler, line.replace(part, filler));
+        }
         ask(SHOPPER, "DELETE /v1/cart/items/m1/" + part, part + "-remove", "");
         ask(SHOPPER, "POST /v1/cart/items", part + "-add-again", line);
         ask("operator:op", "POST /v1/top-ups", part + "-top-up", "{\"shopper\": \"ann\", \"amount\": 7}");
         ask(SHOPPER, "POST /v1/checkouts", part + "-declined", "{" + items + ", \"expected_total\": 1}");
         ask(SHOPPER, "POST /v1/keys/" + part + "-closed/close", "", "");
         for (int i = 0; i < ORDERS; i++) {
-            ask(SHOPPER, "POST /v1/checkouts", part + i, "{" + items + ", \"expected_total\": 2598}");
+            ask(
+                    SHOPPER,
+                    "POST /v1/checkouts",
+                    i % 2 == 0 ? part + i : UUID.randomUUID().toString(),
+                    "{" + items + ", \"expected_total\": 2598}");
         }
         JsonNode order = exchanges.getLast().answer().required("order_id");
         ask(MERCHANT, "POST /v1/refunds", part + "-refund", "{\"order_id\": " + order + ", \"amount\": 500}");

@@ -2,6 +2,7 @@ package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
@@ -13,22 +14,69 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** If this fails, the change would strand existing data. It needs a new format version, not a new sample. */
 class StoredFormatTest {
-    @Test
-    void dataFoldersInFormatOneGiveTheAnswersTheyGaveWhenWritten(@TempDir Path dir) throws IOException {
+    private static final String SHOPPER = "shopper:ann";
+    private static final String MERCHANT = "merchant:m1";
+    private static final int NEW_ORDERS = 40;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void dataFoldersGiveTheAnswersTheyGaveWhenWrittenAndGoOnFromThere(int format, @TempDir Path dir)
+            throws IOException {
         Cluster control = Cluster.init(dir, Topology.load("tiny"));
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-1.zip"))) {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/format-" + format + ".zip"))) {
+            if (format > 1) {
+                Files.write(
+                        dir.resolve(FormatSample.CLUSTER_ID), Files.readAllBytes(zip.getPath(FormatSample.CLUSTER_ID)));
+            }
             for (Slot store : control.slots(Tier.STORE)) {
                 FormatSample.copyFiles(zip.getPath(store.name()), control.dataDir(store));
             }
             try (TestCluster cluster = TestCluster.up(control)) {
                 assertSameAnswers(cluster, zip);
+                assertGoesOn(cluster);
             }
         }
+    }
+
+    /** Balances, histories and orders begin in the old data, and continue in the current format. */
+    private static void assertGoesOn(TestCluster cluster) {
+        long balance = cluster.balance(SHOPPER);
+        List<JsonNode> before = events(cluster);
+        String checkout = """
+                {"merchant": "m1", "items": [{"sku": "flushed", "quantity": 1}], "expected_total": 1299}""";
+        for (int i = 0; i < NEW_ORDERS; i++) {
+            cluster.write(SHOPPER, "POST /v1/checkouts", "new" + i, checkout);
+        }
+        String refund = "{\"order_id\": " + before.getFirst().required("order_id") + ", \"amount\": 2598}";
+        assertThat(cluster.write(MERCHANT, "POST /v1/refunds", "all", refund).outcome())
+                .isEqualTo("applied");
+        cluster.control().down();
+        cluster.control().up();
+
+        assertThat(cluster.write(MERCHANT, "POST /v1/refunds", "more", refund).outcome())
+                .isEqualTo("not_applied");
+        assertThat(cluster.balance(SHOPPER)).isEqualTo(balance - NEW_ORDERS * 1299 + 2598);
+        List<JsonNode> after = events(cluster);
+        assertThat(after).hasSize(before.size() + NEW_ORDERS + 1).startsWith(before.toArray(JsonNode[]::new));
+        assertThat(after.stream()
+                        .mapToLong(event -> event.required("change").asLong())
+                        .sum())
+                .isEqualTo(cluster.balance(MERCHANT));
+    }
+
+    private static List<JsonNode> events(TestCluster cluster) {
+        return cluster.read(MERCHANT, "/v1/events?limit=500")
+                .body()
+                .required("events")
+                .valueStream()
+                .toList();
     }
 
     static void assertSameAnswers(TestCluster cluster, FileSystem sample) throws IOException {

@@ -22,8 +22,12 @@ public record Placement(int shards) {
 
     /** Part of the on-disk format. */
     public static int slotOf(String owner) {
+        return slotOf(owner.getBytes(UTF_8));
+    }
+
+    public static int slotOf(byte[] ownerInUtf8) {
         CRC32C checksum = new CRC32C();
-        checksum.update(owner.getBytes(UTF_8));
+        checksum.update(ownerInUtf8);
         // A CRC is linear, so names that count upwards would fill the slots unevenly without the mixing.
         return (int) ((checksum.getValue() * GOLDEN_RATIO) >>> (Long.SIZE - SLOT_BITS));
     }

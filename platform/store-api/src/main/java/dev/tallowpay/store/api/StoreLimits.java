@@ -26,5 +26,8 @@ public final class StoreLimits {
     /** With this many unacknowledged sends to one shard, transactions that send there are backlogged. */
     public static final long BACKLOG_SENDS = 1_000_000;
 
+    /** A transfer's amount and floor are no further from zero, so that their sum cannot overflow. */
+    public static final long AMOUNT = 1L << 61;
+
     private StoreLimits() {}
 }

@@ -54,8 +54,13 @@ final class Feed {
     /** One page of the entries after a position, which must not be before the trimmed ones end. */
     List<ByteString> read(long after, int limit) {
         Page<ByteString> page = new Page<>(limit);
+        fill(page, after);
+        return page.items();
+    }
+
+    void fill(Page<ByteString> page, long after) {
         if (Long.compareUnsigned(after, length) >= 0) {
-            return page.items();
+            return;
         }
         if (after < sealedThrough()) {
             chunks.scan(prefix, StorageKeys.chunk(prefix, after + 1), (key, value) -> {
@@ -68,7 +73,6 @@ final class Feed {
         if (!page.isFull()) {
             fill(page, newest.entries(), length, after);
         }
-        return page.items();
     }
 
     /** Forgets the entries up to a position, which must not be past the end. */
@@ -109,7 +113,7 @@ final class Feed {
         spent.forEach(chunks::delete);
     }
 
-    private static void fill(Page<ByteString> page, List<ByteString> entries, long lastPosition, long after) {
+    static void fill(Page<ByteString> page, List<ByteString> entries, long lastPosition, long after) {
         int first = (int) Math.max(0, entries.size() - (lastPosition - after));
         for (int i = first; i < entries.size() && !page.isFull(); i++) {
             page.add(entries.get(i), entries.get(i).size());

@@ -36,24 +36,30 @@ final class Flusher implements AutoCloseable {
 
     /** An attempt to add the writes of every entry up to an index. It yields its failure, if any. */
     private record Flush(
-            WriteBuffer writes, long index, long startNanos, CompletableFuture<Optional<IOException>> failure) {}
+            Archive.Write writes, long index, long startNanos, CompletableFuture<Optional<IOException>> failure) {}
 
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("flush").daemon().factory());
     private final Database database;
     private final Table table;
+    private final Archive archive;
+    private final int bufferBytes;
     private final Shard shard;
 
     private @Nullable Flush flush;
     private long durableIndex;
     private long flushedNanos = System.nanoTime();
-    private double dueAtFullness = drawFullness();
+    private double dueAtFullness;
     private long excusedNanos;
     private boolean failing;
 
-    Flusher(Database database, Table table, Shard shard) {
+    Flusher(Database database, Storage storage, int bufferBytes, Shard shard) {
         this.database = database;
-        this.table = table;
+        this.table = storage.table();
+        this.archive = storage.archive();
+        this.bufferBytes = bufferBytes;
+        // An earlier release must soon refuse this folder, as it would skip the log's new commands.
+        this.dueAtFullness = storage.stored().getFormat() < Format.VERSION ? 0 : drawFullness();
         this.shard = shard;
 
         this.durableIndex = shard.appliedIndex();
@@ -65,7 +71,7 @@ final class Flusher implements AutoCloseable {
 
     /** False once the second buffer is full as well. */
     boolean hasRoom() {
-        return flush == null || table.fullness() < 1;
+        return flush == null || fullness() < 1;
     }
 
     /** Takes note of a flush that has ended, and starts one that is due. Call it between entries. */
@@ -77,7 +83,9 @@ final class Flusher implements AutoCloseable {
                 retry(flush, failure, now);
             }
         }
-        if (flush == null && (table.fullness() >= dueAtFullness || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
+        if (flush == null
+                && durableIndex < shard.appliedIndex()
+                && (fullness() >= dueAtFullness || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
             begin();
         }
     }
@@ -106,23 +114,35 @@ final class Flusher implements AutoCloseable {
         flushedNanos = System.nanoTime();
         dueAtFullness = drawFullness();
         if (durableIndex < shard.appliedIndex()) {
-            shard.save();
-            start(table.beginFlush(), shard.appliedIndex());
+            Archive.Write archived = archive.beginFlush();
+            shard.save(archive.record());
+            WriteBuffer rows = table.beginFlush();
+            start(
+                    () -> {
+                        archived.run();
+                        database.add(rows);
+                    },
+                    shard.appliedIndex());
         }
+    }
+
+    /** 1 or more once what has gathered must be flushed. */
+    private double fullness() {
+        return ((double) table.bufferedBytes() + archive.bufferedBytes()) / bufferBytes;
     }
 
     private static double drawFullness() {
         return ThreadLocalRandom.current().nextDouble(LEAST_FULLNESS, 1);
     }
 
-    private void start(WriteBuffer writes, long index) {
+    private void start(Archive.Write writes, long index) {
         flush = new Flush(
                 writes, index, System.nanoTime(), CompletableFuture.supplyAsync(() -> tryAdding(writes), thread));
     }
 
-    private Optional<IOException> tryAdding(WriteBuffer writes) {
+    private static Optional<IOException> tryAdding(Archive.Write writes) {
         try {
-            database.add(writes);
+            writes.run();
             return Optional.empty();
         } catch (IOException e) {
             return Optional.of(e);
@@ -134,6 +154,7 @@ final class Flusher implements AutoCloseable {
         IOException failure = awaited.failure().join().orElse(null);
         if (failure == null) {
             table.endFlush();
+            archive.endFlush();
             durableIndex = awaited.index();
             flush = null;
             if (failing) {

@@ -1,29 +1,41 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
+import java.security.SecureRandom;
 
 /** The version of the stored data, and the check that a database is this shard's. */
 final class Format {
     /** Raise it with any change to records.proto, StorageKeys or Placement that older code would misread. */
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     private Format() {}
 
     /** The database's shard record, or the first one if it is new. */
     static ShardRecord check(Table table, ShardId id) throws IOException {
         byte[] stored = table.get(StorageKeys.SHARD);
+        ArchiveRecord empty = ArchiveRecord.newBuilder()
+                .setHashSeed(new SecureRandom().nextLong())
+                .build();
         if (stored == null) {
             return ShardRecord.newBuilder()
                     .setFormat(VERSION)
                     .setShard(id.number())
                     .setShards(id.shards())
+                    .setArchive(empty)
                     .build();
         }
         ShardRecord record = ShardRecord.parseFrom(stored);
-        if (record.getFormat() != VERSION) {
-            throw new IOException(
-                    "the data is in format %d, and this build reads format %d".formatted(record.getFormat(), VERSION));
+        if (record.getFormat() == 1) {
+            // All that format 1 wrote stays where it is.
+            record = record.toBuilder()
+                    .setArchive(empty)
+                    .setAccountsInHeads(true)
+                    .build();
+        } else if (record.getFormat() != VERSION) {
+            throw new IOException("the data is in format %d, and this build reads formats 1 to %d"
+                    .formatted(record.getFormat(), VERSION));
         }
         if (record.getShard() != id.number() || record.getShards() != id.shards()) {
             throw new OtherShardException(

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recently used heads, as bytes, in bounded memory. A hit costs two or three cache misses where
+ * Recently used heads or accounts, as bytes, in bounded memory. A hit costs two or three cache misses where
  * RocksDB's own caches cost dozens, and the garbage collector has nothing here to trace or move.
  *
  * <p>Cells lie end to end in a ring, and are rewritten in place while the value fits. When the ring
@@ -16,16 +16,19 @@ final class HeadCache {
 
     private static final int WAYS = 8;
 
-    /** Cells are multiples of this. It fits a typical head at its fullest, so few ever need a second cell. */
-    private static final int GRAIN = 400;
+    /** It fits a typical head at its fullest, so few ever need a second cell. */
+    static final int HEAD_GRAIN = 400;
 
-    private static final int SEGMENT_BYTES = 512 * GRAIN;
+    private static final int SEGMENT_BYTES = 512 * HEAD_GRAIN;
 
     /** A cell begins with three shorts: its own size, the key's length and the value's. */
     private static final int HEADER = 3 * Short.BYTES;
 
     private static final int LARGEST_CELL = 16 * 1024;
     private static final int TAG_BITS = 16;
+
+    /** Cells are multiples of this, and so are segments. */
+    private final int grain;
 
     private final Arena memory;
 
@@ -40,11 +43,12 @@ final class HeadCache {
     /** Addresses only grow. They start high, so that an empty entry looks overwritten. */
     private long nextAddress;
 
-    HeadCache(long budgetBytes, Arena memory) {
+    HeadCache(long budgetBytes, int grain, Arena memory) {
+        this.grain = grain;
         this.memory = memory;
         segments = new ByteBuffer[(int) Math.max(1, budgetBytes / SEGMENT_BYTES)];
         ringBytes = (long) segments.length * SEGMENT_BYTES;
-        index = new long[(int) (2 * ringBytes / GRAIN)];
+        index = new long[(int) (2 * ringBytes / grain)];
         nextAddress = 2 * ringBytes;
     }
 
@@ -72,9 +76,9 @@ final class HeadCache {
             index[entry] = 0;
         }
         if (needed <= LARGEST_CELL) {
-            long address = allocate(Math.ceilDiv(needed, GRAIN) * GRAIN, key);
+            long address = allocate(Math.ceilDiv(needed, grain) * grain, key);
             writeValue(address, key, value);
-            index[oldestIn(bucket(hash))] = (address / GRAIN) << TAG_BITS | (char) hash;
+            index[oldestIn(bucket(hash))] = (address / grain) << TAG_BITS | (char) hash;
         }
     }
 
@@ -130,7 +134,7 @@ final class HeadCache {
     }
 
     private long addressAt(int entry) {
-        return (index[entry] >>> TAG_BITS) * GRAIN;
+        return (index[entry] >>> TAG_BITS) * grain;
     }
 
     private ByteBuffer segment(long address) {

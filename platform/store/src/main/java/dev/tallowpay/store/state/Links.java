@@ -68,11 +68,6 @@ final class Links {
                 others().filter(other -> with(other).otherLostHistory()).boxed().toList());
     }
 
-    /** By source shard. */
-    List<Long> deliveredThrough() {
-        return links.stream().map(link -> link.received().sequence()).toList();
-    }
-
     void save() {
         links.forEach(Link::save);
     }

@@ -5,9 +5,11 @@ package dev.tallowpay.store.state;
  * it grows with the data. It lies outside the heap, where no collection stops the replica in order to move it.
  *
  * @param bufferBytes a write buffer is flushed at this size. There are two
+ * @param cacheBytes for heads, and as much for accounts. Each takes memory as it fills
+ * @param keyFilterBytes for the table's keys, and as much for the archive's
  * @param blockCacheBytes RocksDB's, for data, indexes and filters alike
  */
-record MemoryBudget(int bufferBytes, long headCacheBytes, int keyFilterBytes, long blockCacheBytes) {
+record MemoryBudget(int bufferBytes, long cacheBytes, int keyFilterBytes, long blockCacheBytes) {
     /** A restart applies again what the buffers held, so they do not grow past this. */
     private static final int LARGEST_BUFFER_BYTES = 32 * 1024 * 1024;
 

@@ -9,15 +9,22 @@ import java.util.List;
 /** Changes owners on this shard. Nothing here can fail, so a list of mutations is never half made. */
 final class Mutations {
     private final Owners owners;
+    private final Accounts accounts;
     private final PublishedChanges published;
 
-    Mutations(Owners owners, PublishedChanges published) {
+    Mutations(Owners owners, Accounts accounts, PublishedChanges published) {
+        this.accounts = accounts;
         this.owners = owners;
         this.published = published;
     }
 
     void make(Send send) {
-        make(owners.forWriting(send.getOwner()), send.getMutationsList());
+        if (send.hasCredit()) {
+            accounts.credit(accounts.find(send.getOwner(), StorageKeys.owner(send.getOwner())), send.getCredit());
+        }
+        if (send.getMutationsCount() > 0) {
+            make(owners.forWriting(send.getOwner()), send.getMutationsList());
+        }
     }
 
     void make(Owner owner, List<Mutation> mutations) {
@@ -54,12 +61,12 @@ final class Mutations {
         }
         Row stored = owner.row(counter.getRow());
         Row.Builder row = stored == null
-                ? Row.newBuilder().setName(counter.getRow()).setNumber(counter.getInitial())
+                ? Row.newBuilder().setName(counter.getRow()).setNumber(owner.initial(counter))
                 : stored.toBuilder();
         owner.put(row.setNumber(saturatedSum(row.getNumber(), delta)).build());
     }
 
-    private static long saturatedSum(long count, long delta) {
+    static long saturatedSum(long count, long delta) {
         if (delta > 0) {
             return Math.min(count, Long.MAX_VALUE - delta) + delta;
         }

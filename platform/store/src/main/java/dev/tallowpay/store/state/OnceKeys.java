@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Settled keys and their decisions. A key's record never changes; one that expires is deleted. */
+/** Settled keys and their decisions, in the table unless they are {@link PaidKeys}. A key's record never changes; one that expires is deleted. */
 final class OnceKeys {
     static final long RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
@@ -24,13 +24,26 @@ final class OnceKeys {
     private final Table table;
     private final ShardKeyFilter filter;
     private final KeyHashes hashes;
+    private final Owners owners;
+    private final PaidKeys paid;
+    private final SharedReads shared;
     private final Feed expiries;
     private final StateMetrics metrics;
 
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Table table, ShardKeyFilter filter, KeyHashes hashes, ShardFeeds feeds, StateMetrics metrics) {
+    OnceKeys(
+            Table table,
+            ShardKeyFilter filter,
+            KeyHashes hashes,
+            ShardFeeds feeds,
+            Owners owners,
+            PaidKeys paid,
+            StateMetrics metrics) {
+        this.owners = owners;
+        this.paid = paid;
+        this.shared = new SharedReads(table);
         this.metrics = metrics;
         this.filter = filter;
         this.hashes = hashes;
@@ -47,7 +60,14 @@ final class OnceKeys {
         }
         Decision first = replayOf(record);
         boolean matches = record.getFingerprint().equals(once.getFingerprint());
-        return matches || first.getState() == Decision.State.CLOSED ? first : MISMATCH;
+        if (!matches && first.getState() != Decision.State.CLOSED) {
+            return MISMATCH;
+        }
+        return record.getSharedReads().isEmpty()
+                ? first
+                : first.toBuilder()
+                        .addAllFound(shared.get(record.getSharedReads()))
+                        .build();
     }
 
     Decision lookUp(Owner owner, String key) {
@@ -64,18 +84,30 @@ final class OnceKeys {
                 .setState(Decision.State.CLOSED)
                 .setRequestId(key.getRequestId())
                 .build();
-        store(owner, StorageKeys.onceKey(owner.key(), key.getKey()), ByteString.EMPTY, closed);
+        store(
+                owner,
+                StorageKeys.onceKey(owner.key(), key.getKey()),
+                KeyRecord.newBuilder().setDecision(closed.toByteString()));
         return closed;
     }
 
     void settle(Owner owner, OnceKey once, Decision decision, long nowMillis) {
         byte[] key = StorageKeys.onceKey(owner.key(), once.getKey());
-        store(owner, key, once.getFingerprint(), decision);
+        Decision.Builder kept = decision.toBuilder();
+        ByteString sharedReads = decision.getFoundCount() == 0 ? ByteString.EMPTY : shared.share(owner.key(), kept);
+        store(
+                owner,
+                key,
+                KeyRecord.newBuilder()
+                        .setFingerprint(once.getFingerprint())
+                        .setDecision(kept.build().toByteString())
+                        .setSharedReads(sharedReads));
         if (once.getExpires() && decision.getState() == Decision.State.APPLIED) {
             long dueMillis = Math.ceilDiv(nowMillis + RETENTION_MILLIS, EXPIRY_STEP_MILLIS) * EXPIRY_STEP_MILLIS;
             expiries.append(ExpiryRecord.newBuilder()
                     .setDueMillis(dueMillis)
                     .setStorageKey(ByteString.copyFrom(key))
+                    .setSharedReads(sharedReads)
                     .build()
                     .toByteString());
             nextDueMillis = Math.min(nextDueMillis, dueMillis);
@@ -97,14 +129,29 @@ final class OnceKeys {
                 break;
             }
             table.delete(expiry.getStorageKey().toByteArray());
+            if (!expiry.getSharedReads().isEmpty()) {
+                shared.release(expiry.getSharedReads());
+            }
             through++;
         }
         expiries.trim(through);
     }
 
     private @Nullable KeyRecord find(Owner owner, String key) {
-        byte[] storageKey = StorageKeys.onceKey(owner.key(), key);
-        if (!owner.mayHaveKey(storageKey) || !filter.mayContain(StorageKeys.shortHash(storageKey))) {
+        return find(owner.name(), key, StorageKeys.onceKey(owner.key(), key));
+    }
+
+    @Nullable
+    KeyRecord find(String owner, String key, byte[] storageKey) {
+        OnceKey once = paid.find(owner, key, storageKey);
+        if (once != null) {
+            return KeyRecord.newBuilder()
+                    .setFingerprint(once.getFingerprint())
+                    .setDecision(applied(once).toByteString())
+                    .build();
+        }
+        if (!filter.mayContain(StorageKeys.shortHash(storageKey))
+                || !owners.forReading(owner).mayHaveKey(storageKey)) {
             return null;
         }
         byte[] stored = table.get(storageKey);
@@ -115,18 +162,20 @@ final class OnceKeys {
         return Records.parse(KeyRecord.parser(), stored);
     }
 
-    private void store(Owner owner, byte[] key, ByteString fingerprint, Decision decision) {
+    private void store(Owner owner, byte[] key, KeyRecord.Builder record) {
         owner.noteKey(key);
         int hash = StorageKeys.shortHash(key);
         filter.add(hash);
         hashes.add(hash);
-        table.put(
-                key,
-                KeyRecord.newBuilder()
-                        .setFingerprint(fingerprint)
-                        .setDecision(decision.toByteString())
-                        .build()
-                        .toByteArray());
+        table.put(key, record.build().toByteArray());
+    }
+
+    /** The decision of a transfer that was made. */
+    static Decision applied(OnceKey once) {
+        return Decision.newBuilder()
+                .setState(Decision.State.APPLIED)
+                .setRequestId(once.getRequestId())
+                .build();
     }
 
     /** The reads are left out: they can be long, and only a replay needs them. */

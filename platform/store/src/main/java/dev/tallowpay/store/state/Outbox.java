@@ -48,10 +48,10 @@ final class Outbox {
         return streams.get(destination).backlog() >= StoreLimits.BACKLOG_SENDS;
     }
 
-    void add(int destination, Send send, long nowMillis) {
+    void add(int destination, Send.Builder send, long nowMillis) {
         OutboxStream stream = streams.get(destination);
         long epoch = links.with(destination).send(stream.lastSequence() + 1, send.getEpoch(), links.term());
-        stream.add(send.toBuilder().setEpoch(epoch).setLogTimeMillis(nowMillis).build());
+        stream.add(send.setEpoch(epoch).setLogTimeMillis(nowMillis).build());
     }
 
     Pulled pull(Pull pull, long nowMillis) {

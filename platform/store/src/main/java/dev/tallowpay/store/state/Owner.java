@@ -2,8 +2,10 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Row;
 import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.FeedRecord;
 import dev.tallowpay.store.state.records.HeadRecord;
 import java.util.ArrayList;
@@ -14,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One owner's data, as of its head and the changes made since. The head is one stored record with all
  * that a typical transaction needs: totals, the ends of feeds, a filter of keys, and rows while they
- * are few. So a checkout or a cart edit reads one record and writes two, the head and its key.
+ * are few. So a cart edit reads one record and writes two, the head and its key.
+ *
+ * <p>Total 0 and feed 0 are the owner's {@link Account}. The head has only what format 1 wrote of them.
  */
 final class Owner {
     /** A busy feed is sealed at about the size of a block. */
@@ -26,6 +30,8 @@ final class Owner {
     private static final int PACKED_ROWS_BYTES = 1024;
 
     private final Table table;
+    private final Accounts accounts;
+    private final Statements statements;
     private final String name;
     private final byte[] key;
     private final HeadRecord stored;
@@ -39,7 +45,9 @@ final class Owner {
 
     private boolean changed;
 
-    Owner(Table table, String name, byte[] key, HeadRecord stored) {
+    Owner(Table table, Accounts accounts, Statements statements, String name, byte[] key, HeadRecord stored) {
+        this.accounts = accounts;
+        this.statements = statements;
         this.table = table;
         this.name = name;
         this.key = key;
@@ -63,28 +71,57 @@ final class Owner {
     }
 
     long count(Counter counter) {
+        if (counter.hasTotal() && counter.getTotal() == Transfers.ACCOUNT) {
+            Account account = account();
+            return account.hasBalance() ? account.balance() : initial(counter);
+        }
         if (counter.hasTotal()) {
-            return (totalsPresent & (1 << counter.getTotal())) == 0 ? counter.getInitial() : totals[counter.getTotal()];
+            return (totalsPresent & (1 << counter.getTotal())) == 0 ? initial(counter) : totals[counter.getTotal()];
         }
         Row row = row(counter.getRow());
-        return row == null ? counter.getInitial() : row.getNumber();
+        return row == null ? initial(counter) : row.getNumber();
+    }
+
+    long initial(Counter counter) {
+        Credit credit =
+                counter.getInitialCredit().isEmpty() ? null : accounts.creditTo(name, key, counter.getInitialCredit());
+        return credit == null ? counter.getInitial() : credit.getAmount();
     }
 
     void setTotal(int number, long value) {
+        if (number == Transfers.ACCOUNT) {
+            accounts.setBalance(account(), value);
+            return;
+        }
         totals[number] = value;
         totalsPresent |= 1 << number;
         changed = true;
     }
 
     long feedLength(int number) {
+        return number == Transfers.ACCOUNT ? account().length() : lengthInHead(number);
+    }
+
+    private long lengthInHead(int number) {
         return number < feeds.size() ? feeds.get(number).length() : 0;
     }
 
     List<ByteString> readFeed(int number, long after, int limit) {
-        return number < feeds.size() ? feeds.get(number).read(after, limit) : List.of();
+        Page<ByteString> page = new Page<>(limit);
+        if (number < feeds.size()) {
+            feeds.get(number).fill(page, after);
+        }
+        if (number == Transfers.ACCOUNT && after >= 0) {
+            statements.fill(page, account(), Math.max(after, lengthInHead(number)));
+        }
+        return page.items();
     }
 
     void append(int number, ByteString entry) {
+        if (number == Transfers.ACCOUNT) {
+            accounts.append(account(), entry);
+            return;
+        }
         while (feeds.size() <= number) {
             addFeed(FeedRecord.getDefaultInstance());
         }
@@ -149,6 +186,10 @@ final class Owner {
             record.setRowsMovedOut(true);
         }
         return record.build();
+    }
+
+    private Account account() {
+        return accounts.find(name, key);
     }
 
     private Rows rows() {

@@ -1,9 +1,7 @@
 package dev.tallowpay.store.state;
 
-import dev.tallowpay.store.state.records.HeadRecord;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Finds owners: among those touched since the last save, then in the cache, then in the table. A busy
@@ -13,15 +11,15 @@ final class Owners {
     /** Few enough that they die young, and are still in the processor's cache when saved. */
     private static final int MANY = 256;
 
-    private static final byte[] NO_HEAD = {};
-
-    private final Table table;
-    private final HeadCache cache;
+    private final Heads heads;
+    private final Accounts accounts;
+    private final Statements statements;
     private final Map<String, Owner> touched = new HashMap<>();
 
-    Owners(Table table, HeadCache cache) {
-        this.table = table;
-        this.cache = cache;
+    Owners(Heads heads, Accounts accounts, Statements statements) {
+        this.heads = heads;
+        this.accounts = accounts;
+        this.statements = statements;
     }
 
     Owner forWriting(String name) {
@@ -49,9 +47,7 @@ final class Owners {
     void save() {
         for (Owner owner : touched.values()) {
             if (owner.isChanged()) {
-                byte[] head = owner.toRecord().toByteArray();
-                table.put(owner.key(), head);
-                cache.put(owner.key(), head);
+                heads.put(owner.key(), owner.toRecord());
             }
         }
         touched.clear();
@@ -59,11 +55,6 @@ final class Owners {
 
     private Owner load(String name) {
         byte[] key = StorageKeys.owner(name);
-        byte[] head = cache.get(key);
-        if (head == null) {
-            head = Objects.requireNonNullElse(table.get(key), NO_HEAD);
-            cache.put(key, head);
-        }
-        return new Owner(table, name, key, Records.parse(HeadRecord.parser(), head));
+        return new Owner(heads.table(), accounts, statements, name, key, heads.get(key));
     }
 }

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfer;
 import java.util.List;
 
 /**
@@ -38,7 +40,7 @@ final class RequestChecks {
             checkReads(branch.getReadsList());
             for (Send send : branch.getSendsList()) {
                 checkOwner(send.getOwner());
-                checkMutations(send.getMutationsList());
+                checkContents(send);
             }
         }
     }
@@ -51,7 +53,29 @@ final class RequestChecks {
 
     void checkDelivered(Send send) {
         checkLocal(send.getOwner());
+        checkContents(send);
+    }
+
+    void check(Transfer transfer, int bytes) {
+        checkSize(bytes);
+        checkLocal(transfer.getCredit().getPayer());
+        checkOwner(transfer.getPayee());
+        checkAmount(transfer.getCredit());
+        InvalidRequest.unless(
+                transfer.hasOnce() && !transfer.getOnce().getExpires(), "a transfer needs a key that is kept for good");
+        InvalidRequest.unless(
+                transfer.getFloor() >= -StoreLimits.AMOUNT && transfer.getFloor() <= StoreLimits.AMOUNT,
+                "the floor is out of range");
+    }
+
+    private static void checkContents(Send send) {
+        checkAmount(send.getCredit());
         checkMutations(send.getMutationsList());
+    }
+
+    private static void checkAmount(Credit credit) {
+        InvalidRequest.unless(
+                credit.getAmount() >= 0 && credit.getAmount() <= StoreLimits.AMOUNT, "the amount is out of range");
     }
 
     void checkLocal(String owner) {
@@ -65,7 +89,9 @@ final class RequestChecks {
 
     private static void checkOwner(String owner) {
         InvalidRequest.unless(
-                !owner.isEmpty() && owner.getBytes(UTF_8).length <= StoreLimits.OWNER_BYTES,
+                !owner.isEmpty()
+                        && (3 * owner.length() <= StoreLimits.OWNER_BYTES
+                                || owner.getBytes(UTF_8).length <= StoreLimits.OWNER_BYTES),
                 "the owner is empty or too long");
     }
 

@@ -15,20 +15,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/** The state machine on RocksDB. Any method throws {@link StorageException} if stored data is damaged. */
+/** The state machine on RocksDB and an {@link Archive}. Any method throws {@link StorageException} if stored data is damaged. */
 public final class RocksStateMachine implements StateMachine {
     private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
 
     private static final Duration REOPEN_EVERY = Duration.ofMillis(500);
 
     /** Everything that a restore replaces. */
-    private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, KeyLoader keyLoader)
+    private record Opened(
+            Database database, Archive archive, Arena memory, Shard shard, Flusher flusher, KeyLoader keyLoader)
             implements AutoCloseable {
         @Override
         public void close() {
             keyLoader.close();
             flusher.close();
+            archive.close();
             memory.close();
             database.close();
         }
@@ -37,12 +40,15 @@ public final class RocksStateMachine implements StateMachine {
     private final StateFolder folder;
     private final ShardId id;
     private final MemoryBudget budget;
+    private final int hashBits;
     private final StateMetrics metrics;
     private Opened opened;
     private long appliedAtNanos = System.nanoTime();
     private boolean closed;
 
-    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, PrometheusRegistry registry) throws IOException {
+    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, int hashBits, PrometheusRegistry registry)
+            throws IOException {
+        this.hashBits = hashBits;
         this.folder = new StateFolder(root);
         this.budget = budget;
         this.id = id;
@@ -58,7 +64,8 @@ public final class RocksStateMachine implements StateMachine {
     public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
             throws IOException {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
-        return new RocksStateMachine(folder, new ShardId(shard, new Placement(shards)), memory, registry);
+        return new RocksStateMachine(
+                folder, new ShardId(shard, new Placement(shards)), memory, IndexBlock.HASH_BITS, registry);
     }
 
     @Override
@@ -90,7 +97,10 @@ public final class RocksStateMachine implements StateMachine {
         boolean hasRoom = opened.flusher().hasRoom();
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
-        metrics.update(opened.database().sizeBytes(), opened.shard().backlogs(logTimeMillis), hasRoom);
+        metrics.update(
+                opened.database().sizeBytes() + opened.archive().sizeBytes(),
+                opened.shard().backlogs(logTimeMillis),
+                hasRoom);
         metrics.update(opened.shard().agreement());
         return hasRoom;
     }
@@ -122,13 +132,15 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public List<Path> files() {
-        return opened().database().files();
+        return Stream.concat(opened().database().files().stream(), opened.archive().files().stream())
+                .toList();
     }
 
     @Override
     public long checkpoint(Path target) throws IOException {
         opened().flusher().flushAll();
         opened.database().checkpoint(target);
+        opened.archive().checkpoint(target);
         return appliedIndex();
     }
 
@@ -180,20 +192,25 @@ public final class RocksStateMachine implements StateMachine {
     private Opened openAt(Path files) throws IOException {
         Database database = Database.open(files, budget);
         Arena memory = Arena.ofShared();
+        Archive archive = null;
         try {
-            Table table = new Table(database, budget.bufferBytes(), memory);
-            HeadCache heads = new HeadCache(budget.headCacheBytes(), memory);
-            ShardKeyFilter keyFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
+            Table table = new Table(database, memory);
             ShardRecord stored = Format.check(table, id);
-            KeyHashes keyHashes = new KeyHashes(table, stored);
-            Shard shard = new Shard(id, table, heads, keyFilter, keyHashes, stored, metrics);
+            archive = Archive.open(files, stored.getArchive(), hashBits, memory);
+            Storage storage = Storage.of(stored, table, archive, budget, memory);
+            Shard shard = new Shard(id, storage, metrics);
+            archive.load(storage.archiveFilter());
             return new Opened(
                     database,
+                    archive,
                     memory,
                     shard,
-                    new Flusher(database, table, shard),
-                    new KeyLoader(database, keyHashes, keyFilter));
+                    new Flusher(database, storage, budget.bufferBytes(), shard),
+                    new KeyLoader(database, storage.keyHashes(), storage.tableFilter()));
         } catch (IOException | StorageException e) {
+            if (archive != null) {
+                archive.close();
+            }
             memory.close();
             database.close();
             throw new IOException("cannot use " + files + ": " + e.getMessage(), e);

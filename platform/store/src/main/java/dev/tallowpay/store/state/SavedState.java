@@ -28,17 +28,21 @@ public final class SavedState implements AutoCloseable {
     private final Arena memory;
     private final List<Feed> outgoing;
     private final Links links;
+    private final Archive archive;
+    private final Accounts accounts;
 
-    private SavedState(Database database, Arena memory, ShardId id) throws IOException {
+    private SavedState(Path folder, Database database, Arena memory, ShardId id) throws IOException {
         this.database = database;
         this.memory = memory;
-        Table table = new Table(database, MEMORY.bufferBytes(), memory);
+        Table table = new Table(database, memory);
         ShardRecord record = Format.check(table, id);
         ShardFeeds feeds = new ShardFeeds(table);
         outgoing = IntStream.range(0, id.shards())
                 .mapToObj(destination -> feeds.open(StorageKeys.outbox(destination)))
                 .toList();
         links = new Links(id, table, outgoing, record);
+        archive = Archive.open(folder, record.getArchive(), IndexBlock.HASH_BITS, memory);
+        accounts = new Accounts(Storage.of(record, table, archive, MEMORY, memory));
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
@@ -46,7 +50,7 @@ public final class SavedState implements AutoCloseable {
         Database database = Database.openReadOnly(checkpoint, MEMORY);
         Arena memory = Arena.ofConfined();
         try {
-            return new SavedState(database, memory, new ShardId(shard, new Placement(shards)));
+            return new SavedState(checkpoint, database, memory, new ShardId(shard, new Placement(shards)));
         } catch (IOException | StorageException e) {
             memory.close();
             database.close();
@@ -66,11 +70,13 @@ public final class SavedState implements AutoCloseable {
 
     /** Visits every owner whose balance has ever moved. */
     public void balances(ObjLongConsumer<String> visitor) {
+        accounts.balancesSinceFormatOne(visitor);
         for (int slot = 0; slot < Placement.SLOTS; slot++) {
             database.scanUncached(StorageKeys.headsOf(slot), (key, value) -> {
                 HeadRecord head = Records.parse(HeadRecord.parser(), value);
                 if ((head.getTotalsPresent() & 1) != 0) {
-                    visitor.accept(StorageKeys.ownerName(key), head.getTotals(0));
+                    String owner = StorageKeys.ownerName(key);
+                    visitor.accept(owner, accounts.find(owner, key).balance());
                 }
                 return true;
             });
@@ -91,9 +97,13 @@ public final class SavedState implements AutoCloseable {
             sequence = received.getSequence();
         }
         while (sequence < feed.length()) {
-            for (ByteString send : feed.read(sequence, StoreLimits.PAGE_ITEMS)) {
+            for (ByteString entry : feed.read(sequence, StoreLimits.PAGE_ITEMS)) {
                 sequence++;
-                Records.parse(Send.parser(), send).getMutationsList().stream()
+                Send send = Records.parse(Send.parser(), entry);
+                if (send.hasCredit()) {
+                    visitor.accept(send.getCredit().getAmount());
+                }
+                send.getMutationsList().stream()
                         .filter(SavedState::changesABalance)
                         .forEach(credit -> visitor.accept(credit.getAdd().getDelta()));
             }
@@ -102,6 +112,7 @@ public final class SavedState implements AutoCloseable {
 
     @Override
     public void close() {
+        archive.close();
         memory.close();
         database.close();
     }

@@ -7,6 +7,9 @@ import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.api.Transfer;
+import dev.tallowpay.store.api.Transfers;
+import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,31 +28,32 @@ final class Shard {
     private final Outbox outbox;
     private final Inbox inbox;
     private final Transactions transactions;
+    private final Payments payments;
 
-    Shard(
-            ShardId id,
-            Table table,
-            HeadCache heads,
-            ShardKeyFilter keyFilter,
-            KeyHashes keyHashes,
-            ShardRecord stored,
-            StateMetrics metrics) {
-        this.table = table;
-        this.record = stored.toBuilder();
+    Shard(ShardId id, Storage storage, StateMetrics metrics) {
+        ShardRecord stored = storage.stored();
+        this.table = storage.table();
+        this.record = stored.toBuilder().setFormat(Format.VERSION);
         this.checks = new RequestChecks(id);
         this.feeds = new ShardFeeds(table);
-        this.owners = new Owners(table, heads);
-        this.keyHashes = keyHashes;
-        this.keys = new OnceKeys(table, keyFilter, keyHashes, feeds, metrics);
+        Accounts accounts = new Accounts(storage);
+        this.owners = new Owners(
+                storage.heads(),
+                accounts,
+                new Statements(storage.archive(), storage.heads().cache()));
+        this.keyHashes = storage.keyHashes();
+        PaidKeys paid = new PaidKeys(storage.archive(), storage.archiveFilter(), metrics);
+        this.keys = new OnceKeys(table, storage.tableFilter(), keyHashes, feeds, owners, paid, metrics);
         this.published = new PublishedChanges(feeds);
         List<Feed> outgoing = IntStream.range(0, id.shards())
                 .mapToObj(destination -> feeds.open(StorageKeys.outbox(destination)))
                 .toList();
         this.links = new Links(id, table, outgoing, stored);
         this.outbox = new Outbox(id, outgoing, links);
-        Mutations mutations = new Mutations(owners, published);
+        Mutations mutations = new Mutations(owners, accounts, published);
         this.inbox = new Inbox(id, checks, mutations, links);
         this.transactions = new Transactions(id, owners, keys, mutations, outbox, links);
+        this.payments = new Payments(id, accounts, keys, paid, outbox, transactions);
     }
 
     long appliedIndex() {
@@ -83,6 +87,14 @@ final class Shard {
         try {
             StoreRequest request = parse(command);
             switch (request.getKindCase()) {
+                case TRANSFER -> {
+                    Transfer transfer = request.getTransfer();
+                    checks.check(transfer, command.length);
+                    response.setDecision(
+                            payments.tryToMake(transfer, appliedTimeMillis())
+                                    ? OnceKeys.applied(transfer.getOnce())
+                                    : transactions.decide(Transfers.asTransaction(transfer), appliedTimeMillis()));
+                }
                 case TRANSACTION -> {
                     checks.check(request.getTransaction(), command.length);
                     response.setDecision(transactions.decide(request.getTransaction(), appliedTimeMillis()));
@@ -136,12 +148,12 @@ final class Shard {
     }
 
     /** Moves what is held as objects into the table. Call it between entries only. */
-    void save() {
+    void save(ArchiveRecord archive) {
+        record.setArchive(archive);
         owners.save();
         feeds.save();
         links.save();
         keyHashes.save(record);
-        record.clearDeliveredThrough().addAllDeliveredThrough(links.deliveredThrough());
         table.put(StorageKeys.SHARD, record.build().toByteArray());
     }
 

@@ -14,6 +14,10 @@ record ShardId(int number, Placement placement) {
         return placement.shards();
     }
 
+    int shardOf(byte[] storageKey) {
+        return placement.shardOfSlot(StorageKeys.slot(storageKey));
+    }
+
     int shardOf(String owner) {
         return placement.shardOf(owner);
     }

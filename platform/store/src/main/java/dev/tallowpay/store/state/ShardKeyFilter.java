@@ -34,7 +34,24 @@ final class ShardKeyFilter {
 
     /** Any thread may call it. */
     void add(int key) {
-        long hash = StorageKeys.spread(key);
+        set(StorageKeys.spread(key));
+    }
+
+    /** For a filter of an index's hashes. Their order is that of the words, so a run is added in one sweep. */
+    void addIndexed(long hash) {
+        set(widen(hash));
+    }
+
+    boolean mayContainIndexed(long hash) {
+        return isSet(widen(hash));
+    }
+
+    private static long widen(long hash) {
+        return (hash << (Long.SIZE - IndexBlock.HASH_BITS) >>> Integer.SIZE << Integer.SIZE)
+                | Integer.toUnsignedLong((int) hash);
+    }
+
+    private void set(long hash) {
         long _ = (long) WORD.getAndBitwiseOr(words, wordAt(hash), bits(hash));
     }
 
@@ -49,7 +66,10 @@ final class ShardKeyFilter {
     }
 
     boolean mayContain(int key) {
-        long hash = StorageKeys.spread(key);
+        return isSet(StorageKeys.spread(key));
+    }
+
+    private boolean isSet(long hash) {
         return !loaded || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
     }
 

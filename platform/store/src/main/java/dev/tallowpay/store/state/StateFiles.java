@@ -27,9 +27,17 @@ public final class StateFiles {
 
     /** Checks every block of a finished file against its checksum. A file that has none passes. */
     public static void verify(Path file) throws IOException {
-        if (!file.toString().endsWith(".sst")) {
-            return;
+        String name = file.getFileName().toString();
+        if (name.endsWith(JournalFiles.SUFFIX)) {
+            Frames.verify(file, JournalFiles.firstPositionOf(name));
+        } else if (name.endsWith(Run.SUFFIX)) {
+            Run.verify(file);
+        } else if (name.endsWith(".sst")) {
+            verifyTable(file);
         }
+    }
+
+    private static void verifyTable(Path file) throws IOException {
         RocksDB.loadLibrary();
         try (Options options = new Options();
                 SstFileReader reader = new SstFileReader(options)) {
@@ -56,8 +64,9 @@ public final class StateFiles {
     /** Whether a failure means that stored bytes are wrong, and not that the disk is full, locked or forbidden. */
     public static boolean isDamage(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(cause -> cause instanceof RocksDBException rocks
-                        && rocks.getStatus() != null
-                        && rocks.getStatus().getCode() == Status.Code.Corruption);
+                .anyMatch(cause -> cause instanceof DamageException
+                        || (cause instanceof RocksDBException rocks
+                                && rocks.getStatus() != null
+                                && rocks.getStatus().getCode() == Status.Code.Corruption));
     }
 }

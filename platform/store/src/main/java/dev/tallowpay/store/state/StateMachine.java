@@ -21,7 +21,9 @@ public interface StateMachine extends AutoCloseable {
             return false;
         }
         int field = (request[0] & 0xFF) >>> 3;
-        return field <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER || field == StoreRequest.ACCEPT_LOSS_FIELD_NUMBER;
+        return field <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER
+                || field == StoreRequest.ACCEPT_LOSS_FIELD_NUMBER
+                || field == StoreRequest.TRANSFER_FIELD_NUMBER;
     }
 
     /** Whether the request brings other shards' sends. It looks only at the first byte. */

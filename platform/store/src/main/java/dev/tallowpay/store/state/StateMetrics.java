@@ -18,7 +18,7 @@ final class StateMetrics {
     StateMetrics(PrometheusRegistry registry) {
         backlog = gauge(registry, "outbox_sends", "Sends to other shards that are not acknowledged yet");
         lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send");
-        disk = gauge(registry, "state_disk_bytes", "Size of the database's table files");
+        disk = gauge(registry, "state_disk_bytes", "Size of the state's files");
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
         historyLost =
                 gauge(registry, "history_lost", "1 while this shard lacks payments that another has settled with it");

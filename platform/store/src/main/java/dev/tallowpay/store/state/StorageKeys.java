@@ -74,7 +74,7 @@ final class StorageKeys {
     static byte[] owner(String owner) {
         byte[] name = owner.getBytes(UTF_8);
         return ByteBuffer.allocate(KIND_AT + 2 + name.length)
-                .putShort((short) Placement.slotOf(owner))
+                .putShort((short) Placement.slotOf(name))
                 .put(HEAD)
                 .put((byte) name.length)
                 .put(name)
@@ -83,6 +83,17 @@ final class StorageKeys {
 
     static byte[] onceKey(byte[] owner, String key) {
         return join(owner, ONCE_KEY, key.getBytes(UTF_8));
+    }
+
+    /** Among the once-keys, none of which can begin with this byte, as it is not UTF-8. */
+    static byte[] sharedReads(byte[] owner, byte[] digest) {
+        return join(
+                owner,
+                ONCE_KEY,
+                ByteBuffer.allocate(1 + digest.length)
+                        .put((byte) 0xFF)
+                        .put(digest)
+                        .array());
     }
 
     static byte[] row(byte[] owner, String name) {

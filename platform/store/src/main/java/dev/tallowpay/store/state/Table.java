@@ -12,15 +12,13 @@ final class Table {
     private static final int SCAN_STEP_KEYS = 256;
 
     private final Database database;
-    private final int bufferBytes;
     private WriteBuffer filling;
 
     /** Empty unless a flush is under way. */
     private WriteBuffer flushing;
 
-    Table(Database database, int bufferBytes, Arena memory) {
+    Table(Database database, Arena memory) {
         this.database = database;
-        this.bufferBytes = bufferBytes;
         this.filling = new WriteBuffer(memory);
         this.flushing = new WriteBuffer(memory);
     }
@@ -65,9 +63,8 @@ final class Table {
         return wantsMore && drain(buffered, visitor);
     }
 
-    /** How full the buffer is: 1 or more once it must be flushed. */
-    double fullness() {
-        return (double) filling.sizeBytes() / bufferBytes;
+    int bufferedBytes() {
+        return filling.sizeBytes();
     }
 
     /** Sets the writes so far aside. Nothing changes them until {@link #endFlush}. */

@@ -5,6 +5,7 @@ import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /** Decides transactions: replay a settled key, or take the first branch that holds. */
 final class Transactions {
@@ -63,6 +64,16 @@ final class Transactions {
         return open ? HISTORY_LOST : keys.close(owner, key);
     }
 
+    /** Why nothing can be sent to a shard now; null if it can. */
+    @Nullable
+    Decision obstacleTo(int destination) {
+        // Its data may yet be replaced by a better copy, and the send with it.
+        if (links.lostHistory() || links.with(destination).otherLostHistory()) {
+            return HISTORY_LOST;
+        }
+        return outbox.isFull(destination) ? BACKLOGGED : null;
+    }
+
     private boolean entryIsFull() {
         return foundBytes >= FOUND_BYTES_PER_ENTRY;
     }
@@ -76,13 +87,9 @@ final class Transactions {
 
     private Decision take(Branch branch, Transaction transaction, Owner owner, long nowMillis) {
         for (Send send : branch.getSendsList()) {
-            int destination = shard.shardOf(send.getOwner());
-            // Its data may yet be replaced by a better copy, and the send with it.
-            if (links.with(destination).otherLostHistory()) {
-                return HISTORY_LOST;
-            }
-            if (outbox.isFull(destination)) {
-                return BACKLOGGED;
+            Decision obstacle = obstacleTo(shard.shardOf(send.getOwner()));
+            if (obstacle != null) {
+                return obstacle;
             }
         }
         mutations.make(owner, branch.getMutationsList());
@@ -91,7 +98,7 @@ final class Transactions {
             if (destination == shard.number()) {
                 mutations.make(send);
             } else {
-                outbox.add(destination, send, nowMillis);
+                outbox.add(destination, send.toBuilder(), nowMillis);
             }
         }
         Decision.Builder decided = Decision.newBuilder()

@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Mutation;
@@ -15,9 +16,11 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
 import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Tail;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfer;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -87,6 +90,20 @@ public final class Build {
                 Transaction.newBuilder().setOwner(owner).setOnce(once);
         List.of(branches).forEach(transaction::addBranches);
         return StoreRequest.newBuilder().setTransaction(transaction).build();
+    }
+
+    /** From a payer who may go into debt. */
+    public static StoreRequest transfer(String payer, OnceKey.Builder once, String payee, long amount) {
+        return StoreRequest.newBuilder()
+                .setTransfer(Transfer.newBuilder()
+                        .setOnce(once)
+                        .setPayee(payee)
+                        .setFloor(-StoreLimits.AMOUNT)
+                        .setCredit(Credit.newBuilder()
+                                .setPayer(payer)
+                                .setAmount(amount)
+                                .setReference(once.getKey())))
+                .build();
     }
 
     public static StoreRequest closeKey(String owner, String key) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.OnceKey;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import java.io.IOException;
@@ -77,6 +78,26 @@ class BulkyResultsTest {
         assertThat(bytes(replica.applyEntry(Collections.nCopies(COMMANDS, closeKey(OWNER, "k")))))
                 .isLessThan(2 << 20);
         assertThat(replica.decide(lookUpKey(OWNER, "k")).getState()).isEqualTo(Decision.State.APPLIED);
+    }
+
+    @Test
+    void writesThatFindTheSameStoreItOnceAndReplayItUntilTheLastExpires() throws IOException {
+        StoreRequest.Builder request = bulky("").toBuilder();
+        OnceKey.Builder key = request.getTransactionBuilder().getOnceBuilder().setExpires(true);
+        Decision last = Decision.getDefaultInstance();
+        for (int i = 0; i < COMMANDS; i++) {
+            replica.pass(i == COMMANDS - 1 ? 10_000 : 0);
+            key.setKey("k" + i);
+            last = replica.decide(request.build());
+        }
+        replica.reopen();
+        assertThat(replica.gauge("tallowpay_store_state_disk_bytes") / COMMANDS).isLessThan(300);
+
+        replica.pass(OnceKeys.RETENTION_MILLIS - 5_000);
+        IntStream.range(0, 3).forEach(_ -> replica.applyEntry(List.of()));
+        assertThat(replica.decide(lookUpKey(OWNER, "k0")).getState()).isEqualTo(Decision.State.OPEN);
+        assertThat(replica.decide(request.build()))
+                .isEqualTo(last.toBuilder().setReplayed(true).build());
     }
 
     private static StoreRequest bulky(String key) {

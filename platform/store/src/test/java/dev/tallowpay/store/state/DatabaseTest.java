@@ -111,7 +111,7 @@ class DatabaseTest {
                 flush(database);
             }
             KeyHashes none = new KeyHashes(
-                    new Table(database, 1 << 20, Arena.ofAuto()),
+                    new Table(database, Arena.ofAuto()),
                     ShardRecord.newBuilder().setAppliedIndex(2).build());
             try (var _ = new KeyLoader(database, none, filter)) {
                 await().pollInterval(Duration.ofNanos(1_000))

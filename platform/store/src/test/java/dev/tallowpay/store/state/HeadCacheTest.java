@@ -12,7 +12,7 @@ class HeadCacheTest {
     @Property(tries = 10, seed = "4")
     void givesTheLatestValueOrNothing(@ForAll long seed) {
         Random random = new Random(seed);
-        HeadCache cache = new HeadCache(512 * 1024, Arena.ofAuto());
+        HeadCache cache = new HeadCache(512 * 1024, HeadCache.HEAD_GRAIN, Arena.ofAuto());
         byte[][] latest = new byte[3000][];
         int hits = 0;
         for (int step = 0; step < 200_000; step++) {

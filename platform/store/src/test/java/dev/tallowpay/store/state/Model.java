@@ -8,17 +8,21 @@ import dev.tallowpay.store.api.Change;
 import dev.tallowpay.store.api.Changes;
 import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.OnceKey;
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +41,7 @@ final class Model {
         final Map<Integer, Long> totals = new HashMap<>();
         final Map<Integer, List<ByteString>> feeds = new HashMap<>();
         final NavigableMap<String, Row> rows = new TreeMap<>(Model::compareUtf8);
+        final Map<String, Long> credits = new HashMap<>();
         final Map<String, Settled> keys = new HashMap<>();
 
         List<ByteString> feed(int number) {
@@ -57,6 +62,7 @@ final class Model {
         StoreResponse.Builder response = StoreResponse.newBuilder();
         switch (request.getKindCase()) {
             case TRANSACTION -> response.setDecision(decide(request.getTransaction()));
+            case TRANSFER -> response.setDecision(decide(Transfers.asTransaction(request.getTransfer())));
             case CLOSE_KEY -> response.setDecision(close(request.getCloseKey()));
             case LOOK_UP_KEY -> response.setDecision(lookUp(request.getLookUpKey()));
             case QUERY ->
@@ -88,8 +94,7 @@ final class Model {
                 continue;
             }
             branch.getMutationsList().forEach(mutation -> mutate(transaction.getOwner(), mutation));
-            branch.getSendsList()
-                    .forEach(send -> send.getMutationsList().forEach(mutation -> mutate(send.getOwner(), mutation)));
+            branch.getSendsList().forEach(this::make);
             Decision.Builder decision =
                     Decision.newBuilder().setResult(branch.getResult()).addAllFound(find(data, branch.getReadsList()));
             if (branch.getAction() != Branch.Action.ABSTAIN) {
@@ -141,6 +146,18 @@ final class Model {
                 rowsUnder(data, condition.getFewerRows().getPrefix(), "").size()
                         < condition.getFewerRows().getThan();
         };
+    }
+
+    private void make(Send send) {
+        if (send.hasCredit()) {
+            Credit credit = send.getCredit();
+            mutate(send.getOwner(), Ops.add(Transfers.balance(credit.getPayeeInitial()), credit.getAmount()));
+            mutate(send.getOwner(), Ops.append(0, Transfers.payeesPosting(credit)));
+            if (!credit.getReference().isEmpty()) {
+                data(send.getOwner()).credits.put(credit.getReference(), credit.getAmount());
+            }
+        }
+        send.getMutationsList().forEach(mutation -> mutate(send.getOwner(), mutation));
     }
 
     private void mutate(String owner, Mutation mutation) {
@@ -225,11 +242,12 @@ final class Model {
     }
 
     private static long valueOf(Data data, Counter counter) {
+        long initial = data.credits.getOrDefault(counter.getInitialCredit(), counter.getInitial());
         if (counter.hasTotal()) {
-            return data.totals.getOrDefault(counter.getTotal(), counter.getInitial());
+            return data.totals.getOrDefault(counter.getTotal(), initial);
         }
         Row row = data.rows.get(counter.getRow());
-        return row == null ? counter.getInitial() : row.getNumber();
+        return row == null ? initial : row.getNumber();
     }
 
     private static List<Row> rowsUnder(Data data, String prefix, String after) {

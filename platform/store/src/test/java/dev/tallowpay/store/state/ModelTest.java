@@ -26,10 +26,12 @@ class ModelTest {
         RandomRequests requests = new RandomRequests(random);
         // Small buffers flush every few entries, so that reads meet flushes under way and compactions.
         MemoryBudget memory = new MemoryBudget(1 << random.nextInt(8, 20), 0, 1 << 16, 1 << 20);
+        // With few bits, keys and accounts collide all the time.
+        int hashBits = random.nextBoolean() ? 4 : IndexBlock.HASH_BITS;
         Model model = new Model();
         List<Entry> log = new ArrayList<>();
         try (Scratch scratch = Scratch.create();
-                Replica replica = new Replica(scratch.resolve("live"), 0, 1, memory)) {
+                Replica replica = new Replica(scratch.resolve("live"), 0, 1, memory, hashBits)) {
             Path checkpoint = scratch.resolve("checkpoint");
             for (int step = 0; step < 600; step++) {
                 replica.pass(random.nextInt(50) == 0 ? Duration.ofHours(12).toMillis() : random.nextInt(30));

@@ -20,6 +20,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.OnceKey;
@@ -27,15 +28,17 @@ import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfer;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Valid requests over few enough names that they collide, with the awkward names and numbers among them. */
 final class RandomRequests {
     /** Some are prefixes of others. */
-    static final List<String> OWNERS = List.of("a", "ak", "ar", "b", "é", "z".repeat(255));
+    static final List<String> OWNERS = List.of("a", "ak", "ar", "b", "shopper:a", "é", "z".repeat(255));
 
     /** The last two sort one way in UTF-8 and the other way in Java's strings. */
     private static final List<String> PIECES = List.of("", "a", "b", "\0", "\uFFFD", "\uD83D\uDE00");
@@ -56,6 +59,9 @@ final class RandomRequests {
         if (random.nextInt(12) == 0) {
             return StoreRequest.newBuilder().setCloseKey(keyRef()).build();
         }
+        if (random.nextInt(3) == 0) {
+            return StoreRequest.newBuilder().setTransfer(transfer()).build();
+        }
         Transaction.Builder transaction =
                 Transaction.newBuilder().setOwner(any(OWNERS)).addAllBranches(upTo(3, this::branch));
         if (random.nextBoolean()) {
@@ -74,6 +80,26 @@ final class RandomRequests {
             case 1 -> tail(random.nextInt(200), random.nextInt(100));
             default -> query(any(OWNERS), upTo(4, this::read).toArray(Read[]::new));
         };
+    }
+
+    private Transfer.Builder transfer() {
+        String key = random.nextBoolean() ? key() : new UUID(random.nextLong(), random.nextLong()).toString();
+        return Transfer.newBuilder()
+                .setOnce(OnceKey.newBuilder()
+                        .setKey(key)
+                        .setFingerprint(text(any(List.of("x", "x", "y"))))
+                        .setRequestId(any(List.of("r", key)) + random.nextInt()))
+                .setPayee(any(OWNERS))
+                .setPayerInitial(any(NUMBERS))
+                .setFloor(any(List.of(0L, -5L, -StoreLimits.AMOUNT)))
+                .setDeclined(value())
+                .setCredit(Credit.newBuilder()
+                        .setPayer(any(OWNERS))
+                        .setAmount(any(List.of(0L, 1L, 2L, 5L, StoreLimits.AMOUNT)))
+                        .setReference(name())
+                        .setKind(random.nextInt())
+                        .setTimeUnixMs(random.nextLong())
+                        .setPayeeInitial(any(NUMBERS)));
     }
 
     private Branch branch() {
@@ -124,7 +150,10 @@ final class RandomRequests {
 
     private Counter counter() {
         Counter counter = random.nextBoolean() ? total(number(), 0) : row(name());
-        return counter.toBuilder().setInitial(any(NUMBERS)).build();
+        return counter.toBuilder()
+                .setInitial(any(NUMBERS))
+                .setInitialCredit(random.nextBoolean() ? name() : "")
+                .build();
     }
 
     private KeyRef.Builder keyRef() {

@@ -25,6 +25,7 @@ final class Replica implements AutoCloseable {
     private final Path folder;
     private final ShardId id;
     private final MemoryBudget memory;
+    private final int hashBits;
     private PrometheusRegistry metrics = new PrometheusRegistry();
     private StateMachine state;
     private long nowMillis;
@@ -35,6 +36,11 @@ final class Replica implements AutoCloseable {
     }
 
     Replica(Path folder, int shard, int shards, MemoryBudget memory) throws IOException {
+        this(folder, shard, shards, memory, IndexBlock.HASH_BITS);
+    }
+
+    Replica(Path folder, int shard, int shards, MemoryBudget memory, int hashBits) throws IOException {
+        this.hashBits = hashBits;
         this.folder = folder;
         this.id = new ShardId(shard, new Placement(shards));
         this.memory = memory;
@@ -111,7 +117,7 @@ final class Replica implements AutoCloseable {
 
     private StateMachine open() throws IOException {
         metrics = new PrometheusRegistry();
-        return new RocksStateMachine(folder, id, memory, metrics);
+        return new RocksStateMachine(folder, id, memory, hashBits, metrics);
     }
 
     static StoreResponse response(byte[] answer) {

@@ -4,11 +4,13 @@ import static dev.tallowpay.store.api.Ops.add;
 import static dev.tallowpay.store.state.Build.acknowledge;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.deliver;
+import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.ownersOn;
 import static dev.tallowpay.store.state.Build.pull;
 import static dev.tallowpay.store.state.Build.send;
 import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
+import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.store.api.Parcel;
@@ -90,8 +92,12 @@ class SavedStateTest {
     }
 
     private void pay(long amount) {
-        payers.decide(transaction(
-                PAYER, applying(add(total(0, 0), -amount)).addSends(send(PAYEE, add(total(0, 0), amount)))));
+        payers.decide(
+                amount % 2 == 1
+                        ? transfer(PAYER, once("k" + amount), PAYEE, amount)
+                        : transaction(
+                                PAYER,
+                                applying(add(total(0, 0), -amount)).addSends(send(PAYEE, add(total(0, 0), amount)))));
     }
 
     private List<Receipt> carry() {

@@ -6,6 +6,7 @@ import static dev.tallowpay.store.state.Build.declining;
 import static dev.tallowpay.store.state.Build.lookUpKey;
 import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.transaction;
+import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -202,7 +203,10 @@ class StoredKeysTest {
         return switch (outcome(key)) {
             case CLOSED -> closeKey(owner(key), "k" + key);
             case DECLINED -> transaction(owner(key), once("k" + key), declining());
-            default -> transaction(owner(key), once("k" + key), applying());
+            default ->
+                key % 7 < 5
+                        ? transaction(owner(key), once("k" + key), applying())
+                        : transfer(owner(key), once("k" + key), owner(key + 1), 1);
         };
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -64,6 +65,9 @@ public final class StateBenchmark {
         System.out.println(
                 "writes, CPU-us each = calls + flushes + compaction + GC, longest call, disk each, resident");
         long writes = roundsPerReport * ROUND;
+        // The threads that only a start needs must have ended before threads are listed.
+        round(carts);
+        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
         List<Usage> usage = new ArrayList<>(List.of(Usage.nanos(inCallsNanos)));
         for (int report = 1; report <= REPORTS; report++) {
             longestCallNanos = 0;

@@ -1,29 +1,25 @@
 package dev.tallowpay.store.state.bench;
 
 import static dev.tallowpay.store.api.Ops.add;
-import static dev.tallowpay.store.api.Ops.append;
 import static dev.tallowpay.store.api.Ops.atLeast;
 import static dev.tallowpay.store.api.Ops.fewerRows;
 import static dev.tallowpay.store.api.Ops.row;
 import static dev.tallowpay.store.api.Ops.scan;
 import static dev.tallowpay.store.state.Build.applying;
-import static dev.tallowpay.store.state.Build.declining;
 import static dev.tallowpay.store.state.Build.delete;
 import static dev.tallowpay.store.state.Build.deliver;
 import static dev.tallowpay.store.state.Build.ownersOn;
-import static dev.tallowpay.store.state.Build.put;
-import static dev.tallowpay.store.state.Build.send;
 import static dev.tallowpay.store.state.Build.text;
-import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Condition;
-import dev.tallowpay.store.api.Counter;
+import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.OnceKey;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.Transfer;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,9 +32,6 @@ import java.util.stream.IntStream;
  */
 final class Traffic {
     static final int SHARDS = 10;
-
-    private static final Counter SHOPPER_BALANCE = total(0, 100_000_000);
-    private static final Counter MERCHANT_BALANCE = total(0, 0);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<String> shoppers;
@@ -68,17 +61,14 @@ final class Traffic {
     }
 
     StoreRequest checkout() {
-        String shopper = shopper();
-        String merchant = merchantOn(random.nextInt(merchants.size()));
-        String order = orderId(shopper);
-        long amount = random.nextInt(100, 10_000);
-        return transaction(
-                shopper,
-                newKey(),
-                applying(add(SHOPPER_BALANCE, -amount), append(0, event(merchant, order)))
-                        .addConditions(atLeast(SHOPPER_BALANCE, amount))
-                        .addSends(credit(merchant, shopper, order, amount)),
-                declining().setResult(text("poor")));
+        return StoreRequest.newBuilder()
+                .setTransfer(Transfer.newBuilder()
+                        .setOnce(newKey())
+                        .setPayee(merchantOn(random.nextInt(merchants.size())))
+                        .setCredit(credit())
+                        .setPayerInitial(100_000_000)
+                        .setDeclined(text("no")))
+                .build();
     }
 
     /** Two edits in three add a line, of which a cart has at most eight; the others remove one. */
@@ -103,20 +93,24 @@ final class Traffic {
     StoreRequest delivery(int source, int sends) {
         Parcel.Builder parcel = Parcel.newBuilder().setSource(source).setFirstSequence(delivered[source] + 1);
         for (int i = 0; i < sends; i++) {
-            String shopper = shopper();
-            parcel.addSends(
-                    credit(merchantOn(0), shopper, orderId(shopper), 2_598).toByteString());
+            parcel.addSends(Send.newBuilder()
+                    .setOwner(merchantOn(0))
+                    .setCredit(credit())
+                    .build()
+                    .toByteString());
         }
         delivered[source] += sends;
         return deliver(parcel.build());
     }
 
-    private Send credit(String merchant, String shopper, String order, long amount) {
-        return send(
-                merchant,
-                add(MERCHANT_BALANCE, amount),
-                append(0, event(shopper, order)),
-                put("o" + order, ByteString.EMPTY, amount, false));
+    private Credit.Builder credit() {
+        String shopper = shopper();
+        return Credit.newBuilder()
+                .setPayer(shopper)
+                .setAmount(random.nextInt(100, 10_000))
+                .setKind(1)
+                .setReference(orderId(shopper))
+                .setTimeUnixMs(1_800_000_000_000L);
     }
 
     /** Rank r is chosen about as often as 1/r. */
@@ -128,17 +122,13 @@ final class Traffic {
     private OnceKey.Builder newKey() {
         return OnceKey.newBuilder()
                 .setKey(new UUID(random.nextLong(), random.nextLong()).toString())
-                .setFingerprint(noise(8))
-                .setRequestId(Long.toHexString(random.nextLong()));
+                .setFingerprint(noise(16))
+                .setRequestId(Base64.getUrlEncoder().encodeToString(noise(12).toByteArray()));
     }
 
     private String orderId(String shopper) {
         return Base64.getUrlEncoder().encodeToString(noise(15).toByteArray()) + "."
                 + shopper.substring("shopper:".length());
-    }
-
-    private ByteString event(String counterparty, String order) {
-        return text(counterparty + order + "kind, tags").concat(noise(7));
     }
 
     private ByteString noise(int bytes) {

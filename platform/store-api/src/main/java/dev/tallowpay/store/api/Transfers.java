@@ -1,0 +1,67 @@
+package dev.tallowpay.store.api;
+
+import com.google.protobuf.ByteString;
+
+/** What a {@link Transfer} means, in the terms of a general transaction. */
+public final class Transfers {
+    /** The number of the total that transfers move, and of the feed that lists them. */
+    public static final int ACCOUNT = 0;
+
+    private Transfers() {}
+
+    public static Transaction asTransaction(Transfer transfer) {
+        return Transaction.newBuilder()
+                .setOwner(transfer.getCredit().getPayer())
+                .setOnce(transfer.getOnce())
+                .addBranches(asBranch(transfer))
+                .addBranches(
+                        Branch.newBuilder().setAction(Branch.Action.DECLINE).setResult(transfer.getDeclined()))
+                .build();
+    }
+
+    /** The branch that makes the transfer, for a transaction of the payer's that has other rules too. */
+    public static Branch.Builder asBranch(TransferOrBuilder transfer) {
+        Credit credit = transfer.getCredit();
+        Counter balance = balance(transfer.getPayerInitial());
+        return Branch.newBuilder()
+                .addConditions(Ops.atLeast(balance, leastBalance(transfer)))
+                .addMutations(Ops.add(balance, -credit.getAmount()))
+                .addMutations(Ops.append(ACCOUNT, payersPosting(transfer.getPayee(), credit)))
+                .addSends(send(transfer));
+    }
+
+    public static Counter balance(long initial) {
+        return Counter.newBuilder().setTotal(ACCOUNT).setInitial(initial).build();
+    }
+
+    /** What the payer must have. */
+    public static long leastBalance(TransferOrBuilder transfer) {
+        return transfer.getFloor() + transfer.getCredit().getAmount();
+    }
+
+    public static Send.Builder send(TransferOrBuilder transfer) {
+        return Send.newBuilder()
+                .setOwner(transfer.getPayee())
+                .setCredit(transfer.getCredit())
+                .setEpoch(transfer.getEpoch());
+    }
+
+    public static ByteString payersPosting(String payee, Credit credit) {
+        return posting(credit, -credit.getAmount(), payee);
+    }
+
+    public static ByteString payeesPosting(Credit credit) {
+        return posting(credit, credit.getAmount(), credit.getPayer());
+    }
+
+    private static ByteString posting(Credit credit, long change, String counterparty) {
+        return Posting.newBuilder()
+                .setKind(credit.getKind())
+                .setChange(change)
+                .setCounterparty(counterparty)
+                .setReference(credit.getReference())
+                .setTimeUnixMs(credit.getTimeUnixMs())
+                .build()
+                .toByteString();
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tallowpay.store.state;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** How the journal delimits and checks its records: the length, the record, and a checksum of both and their place. */
+final class Frames {
+    /** Nearly every frame is shorter. */
+    static final int FIRST_READ_BYTES = 256;
+
+    private static final int LONGEST_RECORD = 8 << 20;
+
+    private Frames() {}
+
+    static void pack(Packer out, Packer record, long position) {
+        out.unsigned(record.size()).raw(record.array(), record.size());
+        out.fixed(checksum(out.array(), out.size(), position), Integer.BYTES);
+    }
+
+    /** Of the frame that these bytes begin; -1 if none can be so long. */
+    static int sizeOf(byte[] start) {
+        Unpacker in = new Unpacker(start);
+        long length = in.unsigned();
+        return length < 0 || length > LONGEST_RECORD ? -1 : in.position() + (int) length + Integer.BYTES;
+    }
+
+    static boolean isIntact(byte[] frame, int size, long position) {
+        int end = size - Integer.BYTES;
+        return size > 0 && ByteBuffer.wrap(frame).getInt(end) == checksum(frame, end, position);
+    }
+
+    static Unpacker recordOf(byte[] frame) {
+        Unpacker in = new Unpacker(frame);
+        long _ = in.unsigned();
+        return in;
+    }
+
+    /** The last frame may be cut short, as the file may be growing. Opening a journal checks the files' lengths. */
+    static void verify(Path file, long firstPosition) throws IOException {
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+            byte[] frame = new byte[FIRST_READ_BYTES];
+            for (long position = firstPosition; in.readNBytes(frame, 0, Integer.BYTES) == Integer.BYTES; ) {
+                int size = sizeOf(frame);
+                frame = size > frame.length ? Arrays.copyOf(frame, size) : frame;
+                if (size > 0 && in.readNBytes(frame, Integer.BYTES, size - Integer.BYTES) < size - Integer.BYTES) {
+                    return;
+                }
+                if (!isIntact(frame, size, position)) {
+                    throw new DamageException(file, "fails its checksum at byte " + (position - firstPosition));
+                }
+                position += size;
+            }
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length, long position) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return StoredFile.checksum(checksum, position);
+    }
+}

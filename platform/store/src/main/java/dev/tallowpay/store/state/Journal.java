@@ -1,0 +1,93 @@
+package dev.tallowpay.store.state;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+
+/**
+ * Every {@link Fact}, in order and for good. A fact's position is its offset among all the bytes, and is written once:
+ * nothing here is sorted, merged or deleted. The newest facts are in two buffers, as in {@link Table}.
+ */
+final class Journal implements AutoCloseable {
+    static final long NOWHERE = -1;
+
+    private final JournalFiles files;
+    private final Packer record = new Packer();
+    private final Packer frame = new Packer();
+    private Pages filling;
+    private Pages flushing;
+    private long length;
+
+    Journal(JournalFiles files, long length, Arena memory) {
+        this.files = files;
+        this.length = length;
+        this.filling = new Pages(memory);
+        this.flushing = new Pages(memory);
+    }
+
+    long length() {
+        return length;
+    }
+
+    int bufferedBytes() {
+        return filling.size();
+    }
+
+    JournalFiles files() {
+        return files;
+    }
+
+    /** Returns its position. */
+    long append(Fact fact) {
+        long position = length;
+        fact.pack(record.clear(), position);
+        Frames.pack(frame.clear(), record, position);
+        filling.append(frame.array(), frame.size());
+        length += frame.size();
+        return position;
+    }
+
+    Fact read(long position) {
+        try {
+            byte[] bytes = bytesAt(position, Frames.FIRST_READ_BYTES);
+            int size = Frames.sizeOf(bytes);
+            bytes = size > bytes.length ? bytesAt(position, size) : bytes;
+            if (!Frames.isIntact(bytes, size, position)) {
+                throw new DamageException(files.pathAt(position), "fails its checksum at position " + position);
+            }
+            return Fact.unpack(Frames.recordOf(bytes), position);
+        } catch (IOException e) {
+            throw new StorageException("cannot read the journal", e);
+        }
+    }
+
+    /** Sets the facts so far aside, and returns the work of writing them. */
+    Archive.Write beginFlush() {
+        Pages full = filling;
+        filling = flushing;
+        flushing = full;
+        return full.size() == 0 ? () -> {} : files.append(full, length - full.size());
+    }
+
+    void endFlush() {
+        flushing.clear();
+    }
+
+    @Override
+    public void close() {
+        files.close();
+    }
+
+    private byte[] bytesAt(long position, int count) throws IOException {
+        byte[] bytes = new byte[count];
+        long fillingFrom = length - filling.size();
+        long flushingFrom = fillingFrom - flushing.size();
+        if (position >= fillingFrom) {
+            filling.read((int) (position - fillingFrom), bytes);
+        } else if (position >= flushingFrom) {
+            flushing.read((int) (position - flushingFrom), bytes);
+        } else {
+            files.read(position, bytes);
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tallowpay.store.state;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The journal on disk, as files named by their first position. Only the last one grows, and not after a restart or a
+ * checkpoint, so a file that has a second link never changes.
+ */
+final class JournalFiles implements AutoCloseable {
+    static final String SUFFIX = ".journal";
+
+    private static final long FILE_BYTES = 128L << 20;
+
+    private final Path folder;
+    private final List<String> names;
+    /** By first position. The flushing thread adds to it. */
+    private final NavigableMap<Long, StoredFile> open = new ConcurrentSkipListMap<>();
+
+    private boolean lastIsSealed = true;
+
+    JournalFiles(Path folder, List<String> names) {
+        this.folder = folder;
+        this.names = new ArrayList<>(names);
+    }
+
+    static long firstPositionOf(String name) {
+        return HexFormat.fromHexDigitsToLong(name, 0, name.indexOf('-'));
+    }
+
+    /** Cuts off what a flush wrote that never took effect. */
+    void open(long length) throws IOException {
+        long end = length;
+        for (String name : names.reversed()) {
+            StoredFile file = StoredFile.open(folder.resolve(name));
+            long first = firstPositionOf(name);
+            open.put(first, file);
+            if (file.channel().size() < end - first) {
+                throw new DamageException(file.path(), "is shorter than it was written");
+            } else if (file.channel().size() > end - first) {
+                try (FileChannel writable = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
+                    writable.truncate(end - first).force(true);
+                }
+            }
+            end = first;
+        }
+    }
+
+    List<String> names() {
+        return names;
+    }
+
+    void seal() {
+        lastIsSealed = true;
+    }
+
+    Archive.Write append(Pages bytes, long position) {
+        if (lastIsSealed || position - firstPositionOf(names.getLast()) >= FILE_BYTES) {
+            names.add(StoredFile.newName(HexFormat.of().toHexDigits(position), SUFFIX));
+            lastIsSealed = false;
+        }
+        Path file = folder.resolve(names.getLast());
+        long first = firstPositionOf(names.getLast());
+        return () -> {
+            try (SyncedOutput out = new SyncedOutput(file, position - first)) {
+                bytes.writeTo(out);
+                out.sync();
+            }
+            if (!open.containsKey(first)) {
+                open.put(first, StoredFile.open(file));
+            }
+        };
+    }
+
+    void read(long position, byte[] into) throws IOException {
+        Map.Entry<Long, StoredFile> file = fileAt(position);
+        file.getValue().read(ByteBuffer.wrap(into), position - file.getKey());
+    }
+
+    Path pathAt(long position) {
+        return open.isEmpty() ? folder : fileAt(position).getValue().path();
+    }
+
+    @Override
+    public void close() {
+        open.values().forEach(StoredFile::close);
+    }
+
+    private Map.Entry<Long, StoredFile> fileAt(long position) {
+        return Objects.requireNonNull(open.floorEntry(position));
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tallowpay.store.state;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Writes a file in order, and syncs it as it goes: dirty pages that piled up would delay the log's own syncs. */
+final class SyncedOutput implements AutoCloseable {
+    private static final int SYNC_EVERY_BYTES = 2 << 20;
+
+    private final FileChannel channel;
+    private long offset;
+    private int unsynced;
+
+    SyncedOutput(Path file, long offset) throws IOException {
+        this.channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        this.offset = offset;
+    }
+
+    void write(ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            int written = channel.write(bytes, offset);
+            offset += written;
+            unsynced += written;
+        }
+        if (unsynced >= SYNC_EVERY_BYTES) {
+            sync();
+        }
+    }
+
+    void sync() throws IOException {
+        channel.force(false);
+        unsynced = 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

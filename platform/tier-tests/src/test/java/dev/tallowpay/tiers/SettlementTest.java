@@ -124,7 +124,9 @@ class SettlementTest {
             assertThat(world.served(StoreRequest.KindCase.PULL) / 120 / 2)
                     .as("a shard, a second")
                     .isBetween(5, 14);
-            assertThat(world.served(StoreRequest.KindCase.ACKNOWLEDGE)).isZero();
+            assertThat(world.served(StoreRequest.KindCase.ACKNOWLEDGE))
+                    .as("one comparison from each shard, at the start")
+                    .isEqualTo(2);
         }
     }
 

@@ -24,6 +24,8 @@ final class Shard implements AutoCloseable {
             throws IOException {
         this.time = time;
         state = RocksStateMachine.open(folder, shard, shards, new PrometheusRegistry());
+        // As a leader opens its term.
+        state.apply(1, 1, 0, List.of(), false);
         host = new Host(time);
         host.handler = (call, done) -> {
             byte[] answer = serve(call.body());

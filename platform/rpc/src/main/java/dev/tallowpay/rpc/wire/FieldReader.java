@@ -16,7 +16,7 @@ public final class FieldReader {
     private final byte[] bytes;
     private final int end;
     private int at;
-    private int number;
+    private int tag;
 
     /** The field's number value, or else its length. */
     private long value;
@@ -32,8 +32,7 @@ public final class FieldReader {
         if (at == end) {
             return false;
         }
-        int tag = (int) readVarint();
-        number = WireFormat.getTagFieldNumber(tag);
+        tag = (int) readVarint();
         switch (WireFormat.getTagWireType(tag)) {
             case WIRETYPE_VARINT -> value = readVarint();
             case WIRETYPE_LENGTH_DELIMITED -> {
@@ -50,7 +49,12 @@ public final class FieldReader {
     }
 
     public int number() {
-        return number;
+        return WireFormat.getTagFieldNumber(tag);
+    }
+
+    /** The field's number and wire type, for a reader that must not take one type for another. */
+    public int tag() {
+        return tag;
     }
 
     /** The value of any integer, enum or bool field, except a {@code sint}. */

@@ -24,29 +24,20 @@ public final class Transfers {
         Credit credit = transfer.getCredit();
         Counter balance = balance(transfer.getPayerInitial());
         return Branch.newBuilder()
-                .addConditions(Ops.atLeast(balance, leastBalance(transfer)))
+                .addConditions(Ops.atLeast(balance, transfer.getFloor() + credit.getAmount()))
                 .addMutations(Ops.add(balance, -credit.getAmount()))
                 .addMutations(Ops.append(ACCOUNT, payersPosting(transfer.getPayee(), credit)))
-                .addSends(send(transfer));
+                .addSends(Send.newBuilder()
+                        .setOwner(transfer.getPayee())
+                        .setCredit(credit)
+                        .setEpoch(transfer.getEpoch()));
     }
 
     public static Counter balance(long initial) {
         return Counter.newBuilder().setTotal(ACCOUNT).setInitial(initial).build();
     }
 
-    /** What the payer must have. */
-    public static long leastBalance(TransferOrBuilder transfer) {
-        return transfer.getFloor() + transfer.getCredit().getAmount();
-    }
-
-    public static Send.Builder send(TransferOrBuilder transfer) {
-        return Send.newBuilder()
-                .setOwner(transfer.getPayee())
-                .setCredit(transfer.getCredit())
-                .setEpoch(transfer.getEpoch());
-    }
-
-    public static ByteString payersPosting(String payee, Credit credit) {
+    private static ByteString payersPosting(String payee, Credit credit) {
         return posting(credit, -credit.getAmount(), payee);
     }
 

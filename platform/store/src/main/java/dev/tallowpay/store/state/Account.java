@@ -8,8 +8,12 @@ import java.nio.ByteBuffer;
  * @param key the owner's, as in {@link StorageKeys#owner}
  * @param lastEntry where in the journal the feed's last entry is, or {@link Journal#NOWHERE}
  */
-record Account(String name, byte[] key, int probe, boolean hasBalance, long balance, long length, long lastEntry) {
+record Account(byte[] key, int probe, boolean hasBalance, long balance, long length, long lastEntry) {
     private static final int CACHED_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+    byte[] name() {
+        return StorageKeys.nameOf(key);
+    }
 
     long balanceOr(long initial) {
         return hasBalance ? balance : initial;
@@ -27,15 +31,15 @@ record Account(String name, byte[] key, int probe, boolean hasBalance, long bala
         return new Standing(probe, true, Mutations.saturatedSum(balanceOr(initial), change), length + 1, lastEntry);
     }
 
-    static Account of(String name, byte[] key, Standing standing, long lastEntry) {
+    static Account of(byte[] key, Standing standing, long lastEntry) {
         return new Account(
-                name, key, standing.probe(), standing.hasBalance(), standing.balance(), standing.length(), lastEntry);
+                key, standing.probe(), standing.hasBalance(), standing.balance(), standing.length(), lastEntry);
     }
 
-    static Account fromCache(String name, byte[] key, byte[] cached) {
+    static Account fromCache(byte[] key, byte[] cached) {
         ByteBuffer in = ByteBuffer.wrap(cached);
         int head = in.getInt();
-        return new Account(name, key, head / 2, head % 2 == 1, in.getLong(), in.getLong(), in.getLong());
+        return new Account(key, head / 2, head % 2 == 1, in.getLong(), in.getLong(), in.getLong());
     }
 
     byte[] forCache() {

@@ -1,12 +1,11 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.store.api.Credit;
-import dev.tallowpay.store.api.OnceKey;
-import dev.tallowpay.store.api.Transfer;
 import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.HeadRecord;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,14 @@ final class Accounts {
                 storage.stored().getAccountsInHeads() ? storage.heads()::get : _ -> HeadRecord.getDefaultInstance();
     }
 
-    Account find(String name, byte[] key) {
+    /** By the owner's key. */
+    Account find(byte[] key) {
         byte[] cached = cache.get(key);
-        return cached == null ? load(name, key) : Account.fromCache(name, key, cached);
+        return cached == null ? load(key) : Account.fromCache(key, cached);
+    }
+
+    void prefetch(List<byte[]> keys) {
+        cache.prefetch(keys);
     }
 
     void setBalance(Account account, long balance) {
@@ -50,24 +54,20 @@ final class Accounts {
 
     void append(Account account, ByteString entry) {
         Standing standing = account.withEntry();
-        note(account, standing, journal.append(new Adjustment(account.name(), standing, entry)));
+        note(account, standing, journal.append(new Adjustment(account.name(), standing, entry.toByteArray())));
     }
 
-    void credit(Account payee, Credit credit) {
-        Standing credited = payee.withPosting(credit.getAmount(), credit.getPayeeInitial());
-        noteCredit(
-                payee,
-                credited,
-                credit,
-                journal.append(new Payment(payee.name(), credit, OnceKey.getDefaultInstance(), null, credited)));
+    void credit(Account payee, FlatCredit credit) {
+        Standing credited = payee.withPosting(credit.amount(), credit.payeeInitial());
+        noteCredit(payee, credited, credit, journal.append(new Payment(credit, null, credited)));
     }
 
     /** Debits the payer, and credits the payee if it is given. Returns where the payment is. */
-    long transfer(Account payer, @Nullable Account payee, Transfer transfer) {
-        Credit credit = transfer.getCredit();
-        Standing debited = payer.withPosting(-credit.getAmount(), transfer.getPayerInitial());
-        Standing credited = payee == null ? null : payee.withPosting(credit.getAmount(), credit.getPayeeInitial());
-        long position = journal.append(new Payment(transfer.getPayee(), credit, transfer.getOnce(), debited, credited));
+    long transfer(Account payer, @Nullable Account payee, FlatTransfer transfer) {
+        FlatCredit credit = transfer.credit();
+        Standing debited = payer.withPosting(-credit.amount(), transfer.payerInitial());
+        Standing credited = payee == null ? null : payee.withPosting(credit.amount(), credit.payeeInitial());
+        long position = journal.append(new Payment(credit, new Payment.Debit(transfer.once(), debited), credited));
         note(payer, debited, position);
         if (payee != null && credited != null) {
             noteCredit(payee, credited, credit, position);
@@ -82,14 +82,13 @@ final class Accounts {
 
     /** The latest credit to the owner that had this reference. */
     @Nullable
-    Credit creditTo(String name, byte[] key, String reference) {
+    FlatCredit creditTo(byte[] key, byte[] reference) {
         return archive.references()
                 .find(
                         hashOf(StorageKeys.row(key, reference), 0),
                         position -> journal.read(position) instanceof Payment payment
-                                        && payment.credited() != null
-                                        && payment.payee().equals(name)
-                                        && payment.credit().getReference().equals(reference)
+                                        && payment.credits(StorageKeys.nameOf(key))
+                                        && Arrays.equals(payment.credit().reference(), reference)
                                 ? payment.credit()
                                 : null);
     }
@@ -97,26 +96,28 @@ final class Accounts {
     /** Visits the flushed accounts that have a balance, but for those whose heads have one too. */
     void balancesSinceFormatOne(ObjLongConsumer<String> visitor) {
         try {
-            RunCursor.merge(
-                    archive.accounts().runs(),
-                    true,
-                    (hash, position) -> journal.read(position).standings().forEach((name, standing) -> {
-                        byte[] key = StorageKeys.owner(name);
-                        if (hashOf(key, standing.probe()) == hash
-                                && standing.hasBalance()
-                                && !unjournaled(name, key, 0).hasBalance()) {
-                            visitor.accept(name, standing.balance());
+            RunCursor.merge(archive.accounts().runs(), true, (hash, position) -> {
+                Fact fact = journal.read(position);
+                for (byte[] name : fact.owners()) {
+                    byte[] key = StorageKeys.owner(name);
+                    Standing standing = fact.standingOf(name);
+                    if (standing != null && hashOf(key, standing.probe()) == hash) {
+                        if (standing.hasBalance() && !unjournaled(key, 0).hasBalance()) {
+                            visitor.accept(StorageKeys.ownerName(key), standing.balance());
                         }
-                    }));
+                        return;
+                    }
+                }
+            });
         } catch (IOException e) {
             throw new StorageException("cannot read the index of accounts", e);
         }
     }
 
-    private void noteCredit(Account payee, Standing credited, Credit credit, long position) {
+    private void noteCredit(Account payee, Standing credited, FlatCredit credit, long position) {
         note(payee, credited, position);
-        if (!credit.getReference().isEmpty()) {
-            archive.references().add(hashOf(StorageKeys.row(payee.key(), credit.getReference()), 0), position);
+        if (credit.reference().length > 0) {
+            archive.references().add(hashOf(StorageKeys.row(payee.key(), credit.reference()), 0), position);
         }
     }
 
@@ -132,22 +133,21 @@ final class Accounts {
         }
         cache.put(
                 before.key(),
-                Account.of(before.name(), before.key(), after, entered ? position : before.lastEntry())
+                Account.of(before.key(), after, entered ? position : before.lastEntry())
                         .forCache());
     }
 
-    private Account load(String name, byte[] key) {
+    private Account load(byte[] key) {
         for (int probe = 0; ; probe++) {
             long hash = hashOf(key, probe);
             Long position = filter.mayContainIndexed(hash) ? archive.accounts().find(hash, Long::valueOf) : null;
             if (position == null) {
-                return unjournaled(name, key, probe);
+                return unjournaled(key, probe);
             }
             Fact fact = journal.read(position);
-            Standing standing = fact.standings().get(name);
+            Standing standing = fact.standingOf(StorageKeys.nameOf(key));
             if (standing != null && standing.probe() == probe) {
-                boolean entered = !(fact instanceof Adjustment adjustment) || adjustment.entry() != null;
-                Account account = Account.of(name, key, standing, entered ? position : standing.previous());
+                Account account = Account.of(key, standing, fact.hasEntry() ? position : standing.previous());
                 cache.put(key, account.forCache());
                 return account;
             }
@@ -155,19 +155,13 @@ final class Accounts {
     }
 
     /** It is not cached, because another account may yet take its hash. */
-    private Account unjournaled(String name, byte[] key, int probe) {
+    private Account unjournaled(byte[] key, int probe) {
         HeadRecord head = formerHeads.apply(key);
         boolean hasBalance = (head.getTotalsPresent() & 1) == 1;
         long length =
                 head.getFeedsCount() == 0 ? 0 : head.getFeeds(Transfers.ACCOUNT).getLength();
         return new Account(
-                name,
-                key,
-                probe,
-                hasBalance,
-                hasBalance ? head.getTotals(Transfers.ACCOUNT) : 0,
-                length,
-                Journal.NOWHERE);
+                key, probe, hasBalance, hasBalance ? head.getTotals(Transfers.ACCOUNT) : 0, length, Journal.NOWHERE);
     }
 
     private long hashOf(byte[] name, int probe) {

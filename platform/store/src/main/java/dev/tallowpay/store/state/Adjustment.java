@@ -1,21 +1,35 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
-import java.util.Map;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A general transaction's change to an account: a new balance, or an entry in its feed. */
-record Adjustment(String owner, Standing standing, @Nullable ByteString entry) implements Fact {
+record Adjustment(byte[] owner, Standing standing, byte @Nullable [] entry) implements Fact {
     private static final int WITH_ENTRY = 4;
 
     @Override
-    public Map<String, Standing> standings() {
-        return Map.of(owner, standing);
+    public List<byte[]> owners() {
+        return List.of(owner);
     }
 
     @Override
-    public @Nullable ByteString entryOf(String reader) {
-        return entry;
+    public @Nullable Standing standingOf(byte[] name) {
+        return Arrays.equals(name, owner) ? standing : null;
+    }
+
+    @Override
+    public boolean hasEntry() {
+        return entry != null;
+    }
+
+    @Override
+    public ByteString entryOf(byte[] name, FieldWriter writer) {
+        return UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(entry));
     }
 
     @Override

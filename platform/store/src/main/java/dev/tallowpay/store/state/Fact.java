@@ -1,17 +1,22 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
-import java.util.Map;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A record of the journal: something that happened to one account or two, and how they stood afterwards. */
 sealed interface Fact permits Payment, Adjustment {
-    /** By owner. */
-    Map<String, Standing> standings();
+    List<byte[]> owners();
 
-    /** What it added to the feed of one of its owners, if anything. */
+    /** Null if it is not about that owner. */
     @Nullable
-    ByteString entryOf(String owner);
+    Standing standingOf(byte[] owner);
+
+    /** Whether it added an entry to its owners' feeds. */
+    boolean hasEntry();
+
+    ByteString entryOf(byte[] owner, FieldWriter writer);
 
     /** The first number that it writes says which kind it is. */
     void pack(Packer out, long position);

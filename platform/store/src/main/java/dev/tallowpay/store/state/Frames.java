@@ -19,7 +19,7 @@ final class Frames {
     private Frames() {}
 
     static void pack(Packer out, Packer record, long position) {
-        out.unsigned(record.size()).raw(record.array(), record.size());
+        out.counted(record);
         out.fixed(checksum(out.array(), out.size(), position), Integer.BYTES);
     }
 

@@ -76,6 +76,7 @@ final class HashIndex implements AutoCloseable {
     /** Sets the entries so far aside, lists the runs that there will be, and returns the work of writing the new one. */
     Archive.Write beginFlush(Consumer<String> listing) {
         IndexBuffer full = filling;
+        full.link();
         filling = flushing;
         flushing = full;
         runs.forEach(run -> listing.accept(run.name()));

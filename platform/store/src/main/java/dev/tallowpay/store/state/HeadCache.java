@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class HeadCache {
     private static final int HEADER = 3 * Short.BYTES;
 
     private static final int LARGEST_CELL = 16 * 1024;
+    private static final int LINE_BYTES = 64;
     private static final int TAG_BITS = 16;
 
     /** Cells are multiples of this, and so are segments. */
@@ -42,6 +44,10 @@ final class HeadCache {
 
     /** Addresses only grow. They start high, so that an empty entry looks overwritten. */
     private long nextAddress;
+
+    /** Keeps the compiler from dropping a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     HeadCache(long budgetBytes, int grain, Arena memory) {
         this.grain = grain;
@@ -61,6 +67,27 @@ final class HeadCache {
         byte[] value = new byte[segment(address).getShort(offset(address) + 2 * Short.BYTES)];
         segment(address).get(offset(address) + HEADER + key.length, value);
         return value;
+    }
+
+    /** Reads where these keys are, a step at a time for all of them, so that the misses of the processor's cache overlap. */
+    void prefetch(List<byte[]> keys) {
+        long[] places = new long[keys.size()];
+        Arrays.setAll(places, i -> StorageKeys.hash(keys.get(i)));
+        long sum = 0;
+        for (long hash : places) {
+            sum += index[bucket(hash)] + index[bucket(hash) + WAYS - 1];
+        }
+        int found = 0;
+        for (long hash : places) {
+            int entry = candidate(bucket(hash), hash);
+            if (entry >= 0) {
+                places[found++] = addressAt(entry);
+            }
+        }
+        for (int i = 0; i < found; i++) {
+            sum += segment(places[i]).get(offset(places[i]));
+        }
+        prefetched = sum;
     }
 
     void put(byte[] key, byte[] value) {
@@ -83,15 +110,24 @@ final class HeadCache {
     }
 
     private int find(byte[] key, long hash) {
-        int bucket = bucket(hash);
-        for (int entry = bucket; entry < bucket + WAYS; entry++) {
+        for (int entry = candidate(bucket(hash), hash); entry >= 0; entry = candidate(entry + 1, hash)) {
             long address = addressAt(entry);
-            if ((char) index[entry] == (char) hash && address >= nextAddress - ringBytes) {
-                byte[] held = new byte[segment(address).getShort(offset(address) + Short.BYTES)];
-                segment(address).get(offset(address) + HEADER, held);
-                if (Arrays.equals(held, key)) {
-                    return entry;
-                }
+            ByteBuffer segment = segment(address);
+            byte[] held = new byte[segment.getShort(offset(address) + Short.BYTES)];
+            segment.get(offset(address) + HEADER, held);
+            if (Arrays.equals(held, key)) {
+                return entry;
+            }
+        }
+        return -1;
+    }
+
+    /** The first entry from here to the end of the hash's bucket that may be for it. */
+    private int candidate(int from, long hash) {
+        int end = bucket(hash) + WAYS;
+        for (int entry = from; entry < end; entry++) {
+            if ((char) index[entry] == (char) hash && addressAt(entry) >= nextAddress - ringBytes) {
+                return entry;
             }
         }
         return -1;
@@ -104,7 +140,8 @@ final class HeadCache {
         long address = nextAddress;
         nextAddress += cellBytes;
         if (segments[segmentNumber(address)] == null) {
-            segments[segmentNumber(address)] = memory.allocate(SEGMENT_BYTES).asByteBuffer();
+            segments[segmentNumber(address)] =
+                    memory.allocate(SEGMENT_BYTES, LINE_BYTES).asByteBuffer();
         }
         segment(address)
                 .putShort(offset(address), (short) cellBytes)

@@ -1,12 +1,10 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
-import dev.tallowpay.store.api.Send;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,7 +26,7 @@ final class Inbox {
     }
 
     Receipts deliver(Deliver deliver) {
-        List<List<Send>> opened =
+        List<List<Arrival>> opened =
                 deliver.getParcelsList().stream().map(this::open).toList();
         Receipts.Builder receipts = Receipts.newBuilder();
         for (int i = 0; i < opened.size(); i++) {
@@ -37,7 +35,7 @@ final class Inbox {
         return receipts.build();
     }
 
-    private Receipt.Builder take(Parcel parcel, List<Send> sends) {
+    private Receipt.Builder take(Parcel parcel, List<Arrival> sends) {
         Link link = links.with(parcel.getSource());
         Lineage received = link.received();
         // A gap that a recollection vouches for is this shard's loss. It is reported, and later sends still settle.
@@ -46,14 +44,15 @@ final class Inbox {
             links.compare(parcel.getSource(), parcel.getRecollection());
         }
         long epoch = parcel.getRecollection().getAcknowledged().getEpoch();
+        mutations.prefetch(sends);
         long sequence = parcel.getFirstSequence() - 1;
-        for (Send send : sends) {
+        for (Arrival send : sends) {
             sequence++;
-            if (vouched ? !received.has(send.getEpoch(), sequence) : sequence == received.sequence() + 1) {
+            if (vouched ? !received.has(send.epoch(), sequence) : sequence == received.sequence() + 1) {
                 mutations.make(send);
-                link.receive(send.getEpoch(), sequence, epoch);
+                link.receive(send.epoch(), sequence, epoch);
             }
-            epoch = send.getEpoch();
+            epoch = send.epoch();
         }
         return Receipt.newBuilder()
                 .setSource(parcel.getSource())
@@ -63,18 +62,14 @@ final class Inbox {
                 .setRecollection(link.recollection());
     }
 
-    private List<Send> open(Parcel parcel) {
+    private List<Arrival> open(Parcel parcel) {
         InvalidRequest.unless(
                 parcel.getDestination() == shard.number()
                         && Integer.compareUnsigned(parcel.getSource(), shard.shards()) < 0,
                 "a parcel is not for this shard");
-        List<Send> sends = new ArrayList<>(parcel.getSendsCount());
+        List<Arrival> sends = new ArrayList<>(parcel.getSendsCount());
         for (ByteString bytes : parcel.getSendsList()) {
-            try {
-                sends.add(Send.parseFrom(bytes));
-            } catch (InvalidProtocolBufferException e) {
-                throw new InvalidRequest("a send is malformed");
-            }
+            sends.add(Arrival.parse(bytes.toByteArray()));
             checks.checkDelivered(sends.getLast());
         }
         return sends;

@@ -34,8 +34,10 @@ final class JournalFiles implements AutoCloseable {
         this.names = new ArrayList<>(names);
     }
 
+    /** A copy's name may have something in front. */
     static long firstPositionOf(String name) {
-        return HexFormat.fromHexDigitsToLong(name, 0, name.indexOf('-'));
+        int end = name.lastIndexOf('-');
+        return HexFormat.fromHexDigitsToLong(name, end - 2 * Long.BYTES, end);
     }
 
     /** Cuts off what a flush wrote that never took effect. */

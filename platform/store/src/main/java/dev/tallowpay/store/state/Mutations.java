@@ -3,7 +3,6 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Row;
-import dev.tallowpay.store.api.Send;
 import java.util.List;
 
 /** Changes owners on this shard. Nothing here can fail, so a list of mutations is never half made. */
@@ -18,13 +17,17 @@ final class Mutations {
         this.published = published;
     }
 
-    void make(Send send) {
-        if (send.hasCredit()) {
-            accounts.credit(accounts.find(send.getOwner(), StorageKeys.owner(send.getOwner())), send.getCredit());
+    void make(Arrival arrival) {
+        if (arrival.credit() != null) {
+            accounts.credit(accounts.find(arrival.ownerKey()), arrival.credit());
         }
-        if (send.getMutationsCount() > 0) {
-            make(owners.forWriting(send.getOwner()), send.getMutationsList());
+        if (!arrival.mutations().isEmpty()) {
+            make(owners.forWriting(StorageKeys.ownerName(arrival.ownerKey())), arrival.mutations());
         }
+    }
+
+    void prefetch(List<Arrival> arrivals) {
+        accounts.prefetch(arrivals.stream().map(Arrival::ownerKey).toList());
     }
 
     void make(Owner owner, List<Mutation> mutations) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.OnceKey;
@@ -8,6 +9,7 @@ import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.state.records.ExpiryRecord;
 import dev.tallowpay.store.state.records.KeyRecord;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -138,20 +140,28 @@ final class OnceKeys {
     }
 
     private @Nullable KeyRecord find(Owner owner, String key) {
-        return find(owner.name(), key, StorageKeys.onceKey(owner.key(), key));
+        return find(owner.key(), StorageKeys.onceKey(owner.key(), key));
+    }
+
+    void prefetch(List<byte[]> storageKeys) {
+        paid.prefetch(storageKeys);
+        long[] hashes = new long[storageKeys.size()];
+        Arrays.setAll(hashes, i -> StorageKeys.hash(storageKeys.get(i)));
+        filter.prefetch(hashes);
     }
 
     @Nullable
-    KeyRecord find(String owner, String key, byte[] storageKey) {
-        OnceKey once = paid.find(owner, key, storageKey);
+    KeyRecord find(byte[] ownerKey, byte[] storageKey) {
+        FlatKey once = paid.find(storageKey);
         if (once != null) {
             return KeyRecord.newBuilder()
-                    .setFingerprint(once.getFingerprint())
-                    .setDecision(applied(once).toByteString())
+                    .setFingerprint(ByteString.copyFrom(once.fingerprint()))
+                    .setDecision(ByteString.copyFrom(
+                            once.writeDecision(new FieldWriter()).finish()))
                     .build();
         }
         if (!filter.mayContain(StorageKeys.shortHash(storageKey))
-                || !owners.forReading(owner).mayHaveKey(storageKey)) {
+                || !owners.forReading(StorageKeys.ownerName(ownerKey)).mayHaveKey(storageKey)) {
             return null;
         }
         byte[] stored = table.get(storageKey);
@@ -168,14 +178,6 @@ final class OnceKeys {
         filter.add(hash);
         hashes.add(hash);
         table.put(key, record.build().toByteArray());
-    }
-
-    /** The decision of a transfer that was made. */
-    static Decision applied(OnceKey once) {
-        return Decision.newBuilder()
-                .setState(Decision.State.APPLIED)
-                .setRequestId(once.getRequestId())
-                .build();
     }
 
     /** The reads are left out: they can be long, and only a replay needs them. */

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
@@ -28,6 +29,7 @@ final class Outbox {
 
     private final ShardId shard;
     private final Links links;
+    private final FieldWriter writer = new FieldWriter();
     private final List<OutboxStream> streams;
 
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
@@ -48,10 +50,22 @@ final class Outbox {
         return streams.get(destination).backlog() >= StoreLimits.BACKLOG_SENDS;
     }
 
-    void add(int destination, Send.Builder send, long nowMillis) {
-        OutboxStream stream = streams.get(destination);
-        long epoch = links.with(destination).send(stream.lastSequence() + 1, send.getEpoch(), links.term());
-        stream.add(send.setEpoch(epoch).setLogTimeMillis(nowMillis).build());
+    void add(int destination, Send send, long nowMillis) {
+        long epoch = epochOfNext(destination, send.getEpoch());
+        streams.get(destination)
+                .add(send.toBuilder()
+                        .setEpoch(epoch)
+                        .setLogTimeMillis(nowMillis)
+                        .build()
+                        .toByteString());
+    }
+
+    void add(int destination, FlatCredit credit, long proposedEpoch, long nowMillis) {
+        streams.get(destination).add(credit.asSend(writer, epochOfNext(destination, proposedEpoch), nowMillis));
+    }
+
+    private long epochOfNext(int destination, long proposed) {
+        return links.with(destination).send(streams.get(destination).lastSequence() + 1, proposed, links.term());
     }
 
     Pulled pull(Pull pull, long nowMillis) {

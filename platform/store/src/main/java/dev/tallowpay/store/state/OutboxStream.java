@@ -48,8 +48,8 @@ final class OutboxStream {
         return Math.max(0, nowMillis - oldestTimeMillis);
     }
 
-    void add(Send send) {
-        feed.append(send.toByteString());
+    void add(ByteString send) {
+        feed.append(send);
     }
 
     /** A new term resumes log time from the last entry, which may be long before a lease of an earlier term. */

@@ -2,7 +2,6 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Row;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Transfers;
@@ -83,9 +82,10 @@ final class Owner {
     }
 
     long initial(Counter counter) {
-        Credit credit =
-                counter.getInitialCredit().isEmpty() ? null : accounts.creditTo(name, key, counter.getInitialCredit());
-        return credit == null ? counter.getInitial() : credit.getAmount();
+        FlatCredit credit = counter.getInitialCredit().isEmpty()
+                ? null
+                : accounts.creditTo(key, counter.getInitialCreditBytes().toByteArray());
+        return credit == null ? counter.getInitial() : credit.amount();
     }
 
     void setTotal(int number, long value) {
@@ -189,7 +189,7 @@ final class Owner {
     }
 
     private Account account() {
-        return accounts.find(name, key);
+        return accounts.find(key);
     }
 
     private Rows rows() {

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.state;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
 
@@ -49,18 +48,19 @@ final class Packer {
         return this;
     }
 
-    Packer raw(byte[] source, int length) {
-        makeRoom(length);
-        System.arraycopy(source, 0, bytes, size, length);
-        size += length;
+    Packer raw(byte[] source, int from, int until) {
+        makeRoom(until - from);
+        System.arraycopy(source, from, bytes, size, until - from);
+        size += until - from;
         return this;
     }
 
-    Packer counted(ByteString source) {
-        unsigned(source.size()).makeRoom(source.size());
-        source.copyTo(bytes, size);
-        size += source.size();
-        return this;
+    Packer counted(byte[] source) {
+        return unsigned(source.length).raw(source, 0, source.length);
+    }
+
+    Packer counted(Packer source) {
+        return unsigned(source.size).raw(source.bytes, 0, source.size);
     }
 
     private void makeRoom(int more) {

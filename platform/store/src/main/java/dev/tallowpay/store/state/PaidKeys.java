@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
-import dev.tallowpay.store.api.OnceKey;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The once-keys of the transfers that were made. Each is kept in its {@link Payment}. */
@@ -21,24 +22,34 @@ final class PaidKeys {
         archive.keys().add(hash, position);
     }
 
+    void prefetch(List<byte[]> storageKeys) {
+        long[] hashes = new long[storageKeys.size()];
+        Arrays.setAll(hashes, i -> ShardKeyFilter.widen(archive.hasher().of(storageKeys.get(i), 0)));
+        filter.prefetch(hashes);
+    }
+
     @Nullable
-    OnceKey find(String owner, String key, byte[] storageKey) {
+    FlatKey find(byte[] storageKey) {
         long hash = archive.hasher().of(storageKey, 0);
         if (!filter.mayContainIndexed(hash)) {
             return null;
         }
-        OnceKey found = archive.keys()
-                .find(
-                        hash,
-                        position -> archive.journal().read(position) instanceof Payment payment
-                                        && payment.debited() != null
-                                        && payment.credit().getPayer().equals(owner)
-                                        && payment.once().getKey().equals(key)
-                                ? payment.once()
-                                : null);
+        FlatKey found =
+                archive.keys().find(hash, position -> confirm(archive.journal().read(position), storageKey));
         if (found == null) {
             metrics.searchedInVain();
         }
         return found;
+    }
+
+    private static @Nullable FlatKey confirm(Fact fact, byte[] storageKey) {
+        if (!(fact instanceof Payment payment) || payment.debit() == null) {
+            return null;
+        }
+        FlatKey once = payment.debit().once();
+        return Arrays.equals(
+                        StorageKeys.onceKey(StorageKeys.owner(payment.credit().payer()), once.key()), storageKey)
+                ? once
+                : null;
     }
 }

@@ -1,56 +1,62 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
-import dev.tallowpay.store.api.Credit;
-import dev.tallowpay.store.api.OnceKey;
-import dev.tallowpay.store.api.Transfers;
-import java.util.Map;
-import java.util.Objects;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sides of a transfer that are on this shard. One such record is the key and its result, both balances, both feeds'
  * entries, and what a refund is held against.
- *
- * @param once the payer's, if it was debited here
  */
 record Payment(
-        String payee,
-        Credit credit,
-        OnceKey once,
-        @Nullable Standing debited,
-        @Nullable Standing credited) implements Fact {
+        FlatCredit credit, @Nullable Debit debit, @Nullable Standing credited) implements Fact {
     static final int DEBITED = 1;
     static final int CREDITED = 2;
 
+    /** The payer's side. */
+    record Debit(FlatKey once, Standing standing) {}
+
     @Override
-    public Map<String, Standing> standings() {
-        if (debited == null) {
-            return Map.of(payee, Objects.requireNonNull(credited));
-        }
-        return credited == null
-                ? Map.of(credit.getPayer(), debited)
-                : Map.of(credit.getPayer(), debited, payee, credited);
+    public List<byte[]> owners() {
+        return List.of(credit.payer(), credit.payee());
     }
 
     @Override
-    public ByteString entryOf(String owner) {
-        return credited != null && owner.equals(payee)
-                ? Transfers.payeesPosting(credit)
-                : Transfers.payersPosting(payee, credit);
+    public @Nullable Standing standingOf(byte[] owner) {
+        if (credits(owner)) {
+            return credited;
+        }
+        return debit != null && Arrays.equals(owner, credit.payer()) ? debit.standing() : null;
+    }
+
+    boolean credits(byte[] owner) {
+        return credited != null && Arrays.equals(owner, credit.payee());
+    }
+
+    @Override
+    public boolean hasEntry() {
+        return true;
+    }
+
+    @Override
+    public ByteString entryOf(byte[] owner, FieldWriter writer) {
+        return credit.asPosting(writer, credits(owner));
     }
 
     @Override
     public void pack(Packer out, long position) {
-        out.unsigned((debited == null ? 0 : DEBITED) | (credited == null ? 0 : CREDITED));
-        Texts.packSubject(out, credit.getPayer());
-        Texts.packSubject(out, payee);
-        Texts.pack(out, credit.getReference(), idOf(credit.getPayer()));
-        out.unsigned(credit.getAmount()).unsigned(credit.getKind()).unsigned(credit.getTimeUnixMs());
-        if (debited != null) {
-            Texts.pack(out, once.getKey());
-            Texts.pack(out, once.getRequestId(), once.getKey());
-            debited.pack(out.counted(once.getFingerprint()), position);
+        out.unsigned((debit == null ? 0 : DEBITED) | (credited == null ? 0 : CREDITED));
+        Texts.packSubject(out, credit.payer());
+        Texts.packSubject(out, credit.payee());
+        Texts.pack(out, credit.reference(), idOf(credit.payer()));
+        out.unsigned(credit.amount()).unsigned(credit.kind()).unsigned(credit.timeMillis());
+        if (debit != null) {
+            FlatKey once = debit.once();
+            Texts.pack(out, once.key());
+            Texts.pack(out, once.requestId(), once.key());
+            debit.standing().pack(out.counted(once.fingerprint()), position);
         }
         if (credited != null) {
             credited.pack(out, position);
@@ -58,31 +64,31 @@ record Payment(
     }
 
     static Payment unpack(int sides, Unpacker in, long position) {
-        String payer = Texts.unpack(in);
-        String payee = Texts.unpack(in);
-        Credit credit = Credit.newBuilder()
-                .setPayer(payer)
-                .setReference(Texts.unpack(in, idOf(payer)))
-                .setAmount(in.unsigned())
-                .setKind((int) in.unsigned())
-                .setTimeUnixMs(in.unsigned())
-                .build();
-        OnceKey once = OnceKey.getDefaultInstance();
-        Standing debited = null;
+        byte[] payer = Texts.unpack(in);
+        FlatCredit credit = new FlatCredit(
+                payer,
+                Texts.unpack(in),
+                Texts.unpack(in, idOf(payer)),
+                in.unsigned(),
+                (int) in.unsigned(),
+                in.unsigned(),
+                0);
+        Debit debit = null;
         if ((sides & DEBITED) != 0) {
-            String key = Texts.unpack(in);
-            once = OnceKey.newBuilder()
-                    .setKey(key)
-                    .setRequestId(Texts.unpack(in, key))
-                    .setFingerprint(in.counted())
-                    .build();
-            debited = Standing.unpack(in, position);
+            byte[] key = Texts.unpack(in);
+            byte[] requestId = Texts.unpack(in, key);
+            debit = new Debit(new FlatKey(key, in.counted(), requestId), Standing.unpack(in, position));
         }
-        return new Payment(
-                payee, credit, once, debited, (sides & CREDITED) == 0 ? null : Standing.unpack(in, position));
+        return new Payment(credit, debit, (sides & CREDITED) == 0 ? null : Standing.unpack(in, position));
     }
 
-    private static String idOf(String subject) {
-        return subject.substring(subject.indexOf(':') + 1);
+    /** What follows the first colon, if there is one. */
+    private static byte[] idOf(byte[] subject) {
+        for (int i = 0; i < subject.length; i++) {
+            if (subject[i] == ':') {
+                return Arrays.copyOfRange(subject, i + 1, subject.length);
+            }
+        }
+        return subject;
     }
 }

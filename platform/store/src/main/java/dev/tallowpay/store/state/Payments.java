@@ -1,7 +1,10 @@
 package dev.tallowpay.store.state;
 
-import dev.tallowpay.store.api.Transfer;
-import dev.tallowpay.store.api.Transfers;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.store.api.StoreResponse;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The short way to make a {@link Transfer}. Any that is not simply made is left to its general form. */
 final class Payments {
@@ -11,6 +14,7 @@ final class Payments {
     private final PaidKeys paid;
     private final Outbox outbox;
     private final Transactions transactions;
+    private final FieldWriter writer = new FieldWriter();
 
     Payments(ShardId shard, Accounts accounts, OnceKeys keys, PaidKeys paid, Outbox outbox, Transactions transactions) {
         this.shard = shard;
@@ -21,27 +25,49 @@ final class Payments {
         this.transactions = transactions;
     }
 
+    /** Brings what these transfers will read into the processor's cache. */
+    void prefetch(List<@Nullable FlatTransfer> transfers) {
+        List<byte[]> onceKeys = new ArrayList<>(transfers.size());
+        List<byte[]> owners = new ArrayList<>(2 * transfers.size());
+        for (FlatTransfer transfer : transfers) {
+            if (transfer != null) {
+                onceKeys.add(transfer.onceKey());
+                owners.add(transfer.payerKey());
+                if (shard.shardOf(transfer.payeeKey()) == shard.number()) {
+                    owners.add(transfer.payeeKey());
+                }
+            }
+        }
+        keys.prefetch(onceKeys);
+        accounts.prefetch(owners);
+    }
+
     /** Returns false, with nothing changed, unless the key is new and the money is moved. */
-    boolean tryToMake(Transfer transfer, long nowMillis) {
-        String name = transfer.getCredit().getPayer();
-        byte[] payerKey = StorageKeys.owner(name);
-        byte[] payeeKey = StorageKeys.owner(transfer.getPayee());
-        byte[] onceKey = StorageKeys.onceKey(payerKey, transfer.getOnce().getKey());
-        int destination = shard.shardOf(payeeKey);
+    boolean tryToMake(FlatTransfer transfer, long nowMillis) {
+        int destination = shard.shardOf(transfer.payeeKey());
         if (transactions.obstacleTo(destination) != null
-                || keys.find(name, transfer.getOnce().getKey(), onceKey) != null) {
+                || keys.find(transfer.payerKey(), transfer.onceKey()) != null) {
             return false;
         }
-        Account payer = accounts.find(name, payerKey);
-        Account payee = destination == shard.number() ? accounts.find(transfer.getPayee(), payeeKey) : null;
-        if (payer.balanceOr(transfer.getPayerInitial()) < Transfers.leastBalance(transfer)
+        Account payer = accounts.find(transfer.payerKey());
+        Account payee = destination == shard.number() ? accounts.find(transfer.payeeKey()) : null;
+        if (payer.balanceOr(transfer.payerInitial())
+                        < transfer.floor() + transfer.credit().amount()
                 || (payee != null && !accounts.areApart(payer, payee))) {
             return false;
         }
-        paid.add(onceKey, accounts.transfer(payer, payee, transfer));
+        paid.add(transfer.onceKey(), accounts.transfer(payer, payee, transfer));
         if (payee == null) {
-            outbox.add(destination, Transfers.send(transfer), nowMillis);
+            outbox.add(destination, transfer.credit(), transfer.epoch(), nowMillis);
         }
         return true;
+    }
+
+    /** The {@link StoreResponse} to a transfer that was made. */
+    byte[] answer(FlatTransfer transfer) {
+        return transfer.once()
+                .writeDecision(writer.begin(StoreResponse.DECISION_FIELD_NUMBER))
+                .end()
+                .finish();
     }
 }

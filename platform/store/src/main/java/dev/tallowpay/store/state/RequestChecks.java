@@ -1,18 +1,14 @@
 package dev.tallowpay.store.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Transaction;
-import dev.tallowpay.store.api.Transfer;
 import java.util.List;
 
 /**
@@ -39,8 +35,10 @@ final class RequestChecks {
             checkMutations(branch.getMutationsList());
             checkReads(branch.getReadsList());
             for (Send send : branch.getSendsList()) {
-                checkOwner(send.getOwner());
-                checkContents(send);
+                // As its destination will read it: a send that is turned down there would block its stream.
+                Arrival arrival = Arrival.parse(send.toByteArray());
+                checkOwner(arrival.ownerKey());
+                checkMutations(arrival.mutations());
             }
         }
     }
@@ -51,48 +49,33 @@ final class RequestChecks {
         checkReads(query.getReadsList());
     }
 
-    void checkDelivered(Send send) {
-        checkLocal(send.getOwner());
-        checkContents(send);
+    void checkDelivered(Arrival send) {
+        checkLocal(send.ownerKey());
+        checkMutations(send.mutations());
     }
 
-    void check(Transfer transfer, int bytes) {
+    void check(FlatTransfer transfer, int bytes) {
         checkSize(bytes);
-        checkLocal(transfer.getCredit().getPayer());
-        checkOwner(transfer.getPayee());
-        checkAmount(transfer.getCredit());
-        InvalidRequest.unless(
-                transfer.hasOnce() && !transfer.getOnce().getExpires(), "a transfer needs a key that is kept for good");
-        InvalidRequest.unless(
-                transfer.getFloor() >= -StoreLimits.AMOUNT && transfer.getFloor() <= StoreLimits.AMOUNT,
-                "the floor is out of range");
-    }
-
-    private static void checkContents(Send send) {
-        checkAmount(send.getCredit());
-        checkMutations(send.getMutationsList());
-    }
-
-    private static void checkAmount(Credit credit) {
-        InvalidRequest.unless(
-                credit.getAmount() >= 0 && credit.getAmount() <= StoreLimits.AMOUNT, "the amount is out of range");
+        checkLocal(transfer.payerKey());
+        checkOwner(transfer.payeeKey());
     }
 
     void checkLocal(String owner) {
-        checkOwner(owner);
-        InvalidRequest.unless(shard.shardOf(owner) == shard.number(), "the owner is on another shard");
+        checkLocal(StorageKeys.owner(owner));
+    }
+
+    private void checkLocal(byte[] ownerKey) {
+        checkOwner(ownerKey);
+        InvalidRequest.unless(shard.shardOf(ownerKey) == shard.number(), "the owner is on another shard");
     }
 
     private static void checkSize(int bytes) {
         InvalidRequest.unless(bytes <= StoreLimits.REQUEST_BYTES, "the request is too large");
     }
 
-    private static void checkOwner(String owner) {
-        InvalidRequest.unless(
-                !owner.isEmpty()
-                        && (3 * owner.length() <= StoreLimits.OWNER_BYTES
-                                || owner.getBytes(UTF_8).length <= StoreLimits.OWNER_BYTES),
-                "the owner is empty or too long");
+    private static void checkOwner(byte[] ownerKey) {
+        int bytes = StorageKeys.nameBytes(ownerKey);
+        InvalidRequest.unless(bytes > 0 && bytes <= StoreLimits.OWNER_BYTES, "the owner is empty or too long");
     }
 
     private static void checkCondition(Condition condition) {

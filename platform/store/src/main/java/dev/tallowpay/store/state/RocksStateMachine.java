@@ -1,7 +1,6 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Placement;
-import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.records.ShardRecord;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -75,13 +73,7 @@ public final class RocksStateMachine implements StateMachine {
             appliedAtNanos = System.nanoTime();
         }
         shard.beginEntry(index, term, logTimeMillis);
-        List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
-        for (byte[] command : commands) {
-            StoreResponse response = shard.write(command);
-            if (answer) {
-                answers.add(response.toByteArray());
-            }
-        }
+        List<byte[]> answers = shard.write(commands, answer);
         opened.flusher().poll();
         return answers;
     }

@@ -76,7 +76,7 @@ public final class SavedState implements AutoCloseable {
                 HeadRecord head = Records.parse(HeadRecord.parser(), value);
                 if ((head.getTotalsPresent() & 1) != 0) {
                     String owner = StorageKeys.ownerName(key);
-                    visitor.accept(owner, accounts.find(owner, key).balance());
+                    visitor.accept(owner, accounts.find(key).balance());
                 }
                 return true;
             });

@@ -1,21 +1,24 @@
 package dev.tallowpay.store.state;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
-import dev.tallowpay.store.api.Transfer;
 import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's contents, and the way from each kind of request to the part that handles it. */
 final class Shard {
+    /** Few enough that all they read stays in the processor's cache. */
+    private static final int PREFETCHED = 64;
+
     private final Table table;
     private final ShardRecord.Builder record;
     private final RequestChecks checks;
@@ -81,19 +84,53 @@ final class Shard {
         keys.forgetDue(logTimeMillis);
     }
 
-    /** Runs a command of the current entry. */
-    StoreResponse write(byte[] command) {
+    /** Runs commands of the current entry, and returns their answers if they are wanted. */
+    List<byte[]> write(List<byte[]> commands, boolean answer) {
+        List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
+        for (int from = 0; from < commands.size(); from += PREFETCHED) {
+            List<byte[]> some = commands.subList(from, Math.min(commands.size(), from + PREFETCHED));
+            List<@Nullable FlatTransfer> transfers = new ArrayList<>(some.size());
+            some.forEach(command -> transfers.add(asTransfer(command)));
+            payments.prefetch(transfers);
+            for (int i = 0; i < some.size(); i++) {
+                FlatTransfer transfer = transfers.get(i);
+                if (transfer == null || !payments.tryToMake(transfer, appliedTimeMillis())) {
+                    StoreResponse response = write(some.get(i));
+                    if (answer) {
+                        answers.add(response.toByteArray());
+                    }
+                } else if (answer) {
+                    answers.add(payments.answer(transfer));
+                }
+            }
+        }
+        return answers;
+    }
+
+    /** Null for any other command, and for a transfer that is not valid. */
+    private @Nullable FlatTransfer asTransfer(byte[] command) {
+        try {
+            return FlatTransfer.isOne(command) ? checkedTransfer(command) : null;
+        } catch (InvalidRequest e) {
+            return null;
+        }
+    }
+
+    private FlatTransfer checkedTransfer(byte[] command) {
+        FlatTransfer transfer = FlatTransfer.parse(command);
+        checks.check(transfer, command.length);
+        return transfer;
+    }
+
+    private StoreResponse write(byte[] command) {
         StoreResponse.Builder response = StoreResponse.newBuilder();
         try {
-            StoreRequest request = parse(command);
+            StoreRequest request = Fields.parse(StoreRequest.parser(), command);
             switch (request.getKindCase()) {
                 case TRANSFER -> {
-                    Transfer transfer = request.getTransfer();
-                    checks.check(transfer, command.length);
+                    checkedTransfer(command);
                     response.setDecision(
-                            payments.tryToMake(transfer, appliedTimeMillis())
-                                    ? OnceKeys.applied(transfer.getOnce())
-                                    : transactions.decide(Transfers.asTransaction(transfer), appliedTimeMillis()));
+                            transactions.decide(Transfers.asTransaction(request.getTransfer()), appliedTimeMillis()));
                 }
                 case TRANSACTION -> {
                     checks.check(request.getTransaction(), command.length);
@@ -118,7 +155,7 @@ final class Shard {
     StoreResponse read(byte[] query, long nowMillis) {
         StoreResponse.Builder response = StoreResponse.newBuilder();
         try {
-            StoreRequest request = parse(query);
+            StoreRequest request = Fields.parse(StoreRequest.parser(), query);
             switch (request.getKindCase()) {
                 case LOOK_UP_KEY -> {
                     KeyRef key = request.getLookUpKey();
@@ -162,13 +199,5 @@ final class Shard {
                 .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
                 .setChangesPosition(published.position())
                 .build();
-    }
-
-    private static StoreRequest parse(byte[] request) {
-        try {
-            return StoreRequest.parseFrom(request);
-        } catch (InvalidProtocolBufferException e) {
-            throw new InvalidRequest("the request is malformed");
-        }
     }
 }

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A Bloom filter of all the shard's once-keys, for owners whose own {@link KeyFilter} has filled. It answers with one
@@ -22,6 +23,10 @@ final class ShardKeyFilter {
     private final ByteBuffer words;
 
     private volatile boolean loaded;
+
+    /** Keeps the compiler from dropping a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     ShardKeyFilter(int bytes, Arena memory) {
         words = memory.allocate(bytes, Long.BYTES).asByteBuffer();
@@ -46,7 +51,7 @@ final class ShardKeyFilter {
         return isSet(widen(hash));
     }
 
-    private static long widen(long hash) {
+    static long widen(long hash) {
         return (hash << (Long.SIZE - IndexBlock.HASH_BITS) >>> Integer.SIZE << Integer.SIZE)
                 | Integer.toUnsignedLong((int) hash);
     }
@@ -56,10 +61,8 @@ final class ShardKeyFilter {
     }
 
     void addAll(int[] keys) {
-        // Plain reads miss the processor's cache side by side, where atomic writes would miss it one after another.
-        for (int key : keys) {
-            long _ = (long) WORD.getOpaque(words, wordAt(StorageKeys.spread(key)));
-        }
+        // Atomic writes would miss the cache one after another.
+        prefetch(Arrays.stream(keys).mapToLong(StorageKeys::spread).toArray());
         for (int key : keys) {
             add(key);
         }
@@ -71,6 +74,15 @@ final class ShardKeyFilter {
 
     private boolean isSet(long hash) {
         return !loaded || (~(long) WORD.getAcquire(words, wordAt(hash)) & bits(hash)) == 0;
+    }
+
+    /** Reads the words of these spread or widened hashes, so that their misses of the processor's cache overlap. */
+    void prefetch(long[] hashes) {
+        long sum = 0;
+        for (long hash : hashes) {
+            sum += words.getLong(wordAt(hash));
+        }
+        prefetched = sum;
     }
 
     /** Call once every key that was stored before this start has been added. */

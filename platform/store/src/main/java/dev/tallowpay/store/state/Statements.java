@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.ChunkRecord;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ final class Statements {
     static final int ENTRIES = 32;
 
     private final Archive archive;
+    private final FieldWriter writer = new FieldWriter();
     /** A whole statement never changes, and its entries lie all over the journal, so it is kept once it has been read. */
     private final HeadCache cache;
 
@@ -49,10 +51,8 @@ final class Statements {
         }
         Long position = archive.references().find(archive.hasher().of(key, 0), candidate -> {
             Fact fact = archive.journal().read(candidate);
-            Standing standing = fact.standings().get(account.name());
-            return standing != null && standing.length() == last && fact.entryOf(account.name()) != null
-                    ? candidate
-                    : null;
+            Standing standing = fact.standingOf(account.name());
+            return standing != null && standing.length() == last && fact.hasEntry() ? candidate : null;
         });
         List<ByteString> entries = walk(account, Objects.requireNonNull(position), ENTRIES);
         cache.put(key, ChunkRecord.newBuilder().addAllEntries(entries).build().toByteArray());
@@ -62,11 +62,11 @@ final class Statements {
     /** Up to so many entries that end with the one at a position, oldest first. */
     private List<ByteString> walk(Account account, long lastEntry, long most) {
         List<ByteString> entries = new ArrayList<>();
+        byte[] name = account.name();
         for (long position = lastEntry; position != Journal.NOWHERE && entries.size() < most; ) {
             Fact fact = archive.journal().read(position);
-            entries.add(Objects.requireNonNull(fact.entryOf(account.name())));
-            position =
-                    Objects.requireNonNull(fact.standings().get(account.name())).previous();
+            entries.add(fact.entryOf(name, writer));
+            position = Objects.requireNonNull(fact.standingOf(name)).previous();
         }
         return entries.reversed();
     }

@@ -72,7 +72,10 @@ final class StorageKeys {
 
     /** The key of an owner's head, from which its other keys are made. */
     static byte[] owner(String owner) {
-        byte[] name = owner.getBytes(UTF_8);
+        return owner(owner.getBytes(UTF_8));
+    }
+
+    static byte[] owner(byte[] name) {
         return ByteBuffer.allocate(KIND_AT + 2 + name.length)
                 .putShort((short) Placement.slotOf(name))
                 .put(HEAD)
@@ -81,8 +84,20 @@ final class StorageKeys {
                 .array();
     }
 
+    static byte[] nameOf(byte[] owner) {
+        return Arrays.copyOfRange(owner, owner.length - nameBytes(owner), owner.length);
+    }
+
+    static int nameBytes(byte[] owner) {
+        return owner.length - KIND_AT - 2;
+    }
+
     static byte[] onceKey(byte[] owner, String key) {
-        return join(owner, ONCE_KEY, key.getBytes(UTF_8));
+        return onceKey(owner, key.getBytes(UTF_8));
+    }
+
+    static byte[] onceKey(byte[] owner, byte[] key) {
+        return join(owner, ONCE_KEY, key);
     }
 
     /** Among the once-keys, none of which can begin with this byte, as it is not UTF-8. */
@@ -97,7 +112,11 @@ final class StorageKeys {
     }
 
     static byte[] row(byte[] owner, String name) {
-        return join(owner, ROW, name.getBytes(UTF_8));
+        return row(owner, name.getBytes(UTF_8));
+    }
+
+    static byte[] row(byte[] owner, byte[] name) {
+        return join(owner, ROW, name);
     }
 
     static String rowName(byte[] owner, byte[] row) {

@@ -27,20 +27,22 @@ final class Texts {
     private static final int BEFORE_KNOWN_TAG = (2 << FORM_BITS) | OTHER;
 
     /** Part of the format: add only at the end. */
-    private static final String[] PREFIXES = {"shopper:", "merchant:", "operator:"};
+    private static final byte[][] PREFIXES = {
+        "shopper:".getBytes(UTF_8), "merchant:".getBytes(UTF_8), "operator:".getBytes(UTF_8)
+    };
 
     private static final int UUID_CHARS = 36;
-    private static final int LEAST_GROUPS = 4;
+    private static final int LEAST_BASE64_CHARS = 16;
     private static final byte[] HEX_DIGITS = valuesOf("0123456789abcdef");
     private static final byte[] BASE64_DIGITS =
             valuesOf("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_");
 
     private Texts() {}
 
-    static void packSubject(Packer out, String subject) {
+    static void packSubject(Packer out, byte[] subject) {
         for (int i = 0; i < PREFIXES.length; i++) {
-            if (subject.startsWith(PREFIXES[i])) {
-                pack(out.unsigned((i << FORM_BITS) | PREFIXED), subject.substring(PREFIXES[i].length()));
+            if (has(subject, 0, PREFIXES[i])) {
+                pack(out.unsigned((i << FORM_BITS) | PREFIXED), subject, PREFIXES[i].length, subject.length);
                 return;
             }
         }
@@ -48,64 +50,82 @@ final class Texts {
     }
 
     /** The reader must know the same text. */
-    static void pack(Packer out, String text, String known) {
-        if (text.endsWith(known)) {
-            pack(out.unsigned(BEFORE_KNOWN_TAG), text.substring(0, text.length() - known.length()));
-        } else if (text.startsWith(known)) {
-            pack(out.unsigned(AFTER_KNOWN_TAG), text.substring(known.length()));
+    static void pack(Packer out, byte[] text, byte[] known) {
+        if (has(text, text.length - known.length, known)) {
+            pack(out.unsigned(BEFORE_KNOWN_TAG), text, 0, text.length - known.length);
+        } else if (has(text, 0, known)) {
+            pack(out.unsigned(AFTER_KNOWN_TAG), text, known.length, text.length);
         } else {
             pack(out, text);
         }
     }
 
-    static void pack(Packer out, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        if (bytes.length == UUID_CHARS && packUuid(out, bytes)) {
-            return;
-        }
-        int groups = 0;
-        while (bytes.length >= 4 * LEAST_GROUPS && 4 * groups + 4 <= bytes.length && group(bytes, 4 * groups) >= 0) {
-            groups++;
-        }
-        if (groups >= LEAST_GROUPS) {
-            out.unsigned((groups << FORM_BITS) | BASE64);
-            for (int i = 0; i < groups; i++) {
-                out.fixed(group(bytes, 4 * i), 3);
-            }
-            bytes = Arrays.copyOfRange(bytes, 4 * groups, bytes.length);
-        }
-        out.unsigned((bytes.length << FORM_BITS) | UTF8).raw(bytes, bytes.length);
+    static void pack(Packer out, byte[] text) {
+        pack(out, text, 0, text.length);
     }
 
-    static String unpack(Unpacker in) {
-        return unpack(in, "");
+    static byte[] unpack(Unpacker in) {
+        return unpack(in, Fields.NONE);
     }
 
-    static String unpack(Unpacker in, String known) {
+    static byte[] unpack(Unpacker in, byte[] known) {
         int tag = (int) in.unsigned();
         int count = tag >>> FORM_BITS;
         return switch (tag & OTHER) {
-            case UTF8 -> new String(in.raw(count), UTF_8);
-            case BASE64 ->
-                Base64.getUrlEncoder().encodeToString(in.raw(3 * count)).concat(unpack(in));
-            case PREFIXED -> PREFIXES[count].concat(unpack(in));
+            case UTF8 -> in.raw(count);
+            case BASE64 -> join(Base64.getUrlEncoder().encode(in.raw(3 * count)), unpack(in));
+            case PREFIXED -> join(PREFIXES[count], unpack(in));
             default ->
                 switch (tag) {
-                    case UUID_TAG -> new UUID(in.fixed(Long.BYTES), in.fixed(Long.BYTES)).toString();
-                    case AFTER_KNOWN_TAG -> known.concat(unpack(in));
-                    default -> unpack(in).concat(known);
+                    case UUID_TAG ->
+                        new UUID(in.fixed(Long.BYTES), in.fixed(Long.BYTES))
+                                .toString()
+                                .getBytes(UTF_8);
+                    case AFTER_KNOWN_TAG -> join(known, unpack(in));
+                    default -> join(unpack(in), known);
                 };
         };
     }
 
+    private static void pack(Packer out, byte[] text, int from, int until) {
+        if (until - from == UUID_CHARS && packUuid(out, text, from)) {
+            return;
+        }
+        int rest = from;
+        while (until - from >= LEAST_BASE64_CHARS && rest + 4 <= until && group(text, rest) >= 0) {
+            rest += 4;
+        }
+        if (rest - from >= LEAST_BASE64_CHARS) {
+            out.unsigned((((rest - from) / 4) << FORM_BITS) | BASE64);
+            for (int at = from; at < rest; at += 4) {
+                out.fixed(group(text, at), 3);
+            }
+        } else {
+            rest = from;
+        }
+        out.unsigned(((until - rest) << FORM_BITS) | UTF8).raw(text, rest, until);
+    }
+
+    private static boolean has(byte[] text, int at, byte[] part) {
+        return at >= 0
+                && at + part.length <= text.length
+                && Arrays.equals(text, at, at + part.length, part, 0, part.length);
+    }
+
+    private static byte[] join(byte[] first, byte[] second) {
+        byte[] both = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, both, first.length, second.length);
+        return both;
+    }
+
     /** Only the spelling that {@link UUID#toString} gives. */
-    private static boolean packUuid(Packer out, byte[] text) {
-        long first = hex(text, 0, 8);
-        long second = hex(text, 9, 13);
-        long third = hex(text, 14, 18);
-        long fourth = hex(text, 19, 23);
-        long fifth = hex(text, 24, UUID_CHARS);
-        boolean dashed = text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-';
+    private static boolean packUuid(Packer out, byte[] text, int at) {
+        long first = hex(text, at, at + 8);
+        long second = hex(text, at + 9, at + 13);
+        long third = hex(text, at + 14, at + 18);
+        long fourth = hex(text, at + 19, at + 23);
+        long fifth = hex(text, at + 24, at + UUID_CHARS);
+        boolean dashed = text[at + 8] == '-' && text[at + 13] == '-' && text[at + 18] == '-' && text[at + 23] == '-';
         if (!dashed || (first | second | third | fourth | fifth) < 0) {
             return false;
         }

@@ -96,9 +96,9 @@ final class Transactions {
         for (Send send : branch.getSendsList()) {
             int destination = shard.shardOf(send.getOwner());
             if (destination == shard.number()) {
-                mutations.make(send);
+                mutations.make(Arrival.parse(send.toByteArray()));
             } else {
-                outbox.add(destination, send.toBuilder(), nowMillis);
+                outbox.add(destination, send, nowMillis);
             }
         }
         Decision.Builder decided = Decision.newBuilder()

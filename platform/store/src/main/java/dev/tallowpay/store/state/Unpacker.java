@@ -1,8 +1,6 @@
 package dev.tallowpay.store.state;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /** Reads what a {@link Packer} wrote. */
@@ -47,7 +45,7 @@ final class Unpacker {
         return Arrays.copyOfRange(bytes, at - length, at);
     }
 
-    ByteString counted() {
-        return UnsafeByteOperations.unsafeWrap(raw((int) unsigned()));
+    byte[] counted() {
+        return raw((int) unsigned());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -37,8 +38,8 @@ class TextsTest {
                 .mapToObj(PIECES::get)
                 .collect(Collectors.joining());
         for (int i = 0; i < 50_000; i++) {
-            String known = texts.get();
-            String text = texts.get();
+            byte[] known = texts.get().getBytes(UTF_8);
+            byte[] text = texts.get().getBytes(UTF_8);
             Packer out = new Packer();
             Texts.packSubject(out, known);
             Texts.pack(out, text, known);

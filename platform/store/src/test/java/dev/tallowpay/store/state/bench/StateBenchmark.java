@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -24,10 +23,10 @@ import java.util.stream.Stream;
  * garbage collection, as the store fills. Making the requests and compiling are not counted. See bench/state.
  */
 public final class StateBenchmark {
-    /** A round is a tenth of a second at peak: entries of eight writes, then settlement and upkeep. */
+    /** A round is entries of a hundred writes, then settlement and upkeep. */
     private static final int ROUND = 800;
 
-    private static final int ENTRY = 8;
+    private static final int ENTRY = 100;
     private static final int REPORTS = 10;
 
     /** In these the code is still being compiled. */
@@ -65,9 +64,6 @@ public final class StateBenchmark {
         System.out.println(
                 "writes, CPU-us each = calls + flushes + compaction + GC, longest call, disk each, resident");
         long writes = roundsPerReport * ROUND;
-        // The threads that only a start needs must have ended before threads are listed.
-        round(carts);
-        LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
         List<Usage> usage = new ArrayList<>(List.of(Usage.nanos(inCallsNanos)));
         for (int report = 1; report <= REPORTS; report++) {
             longestCallNanos = 0;

@@ -40,9 +40,13 @@ record Usage(double calls, double flushes, double compactions, double collection
         double nanos = 0;
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
-                    String schedule = Files.readString(thread.resolve("schedstat"));
-                    nanos += Double.parseDouble(schedule.substring(0, schedule.indexOf(' ')));
+                try {
+                    if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
+                        String schedule = Files.readString(thread.resolve("schedstat"));
+                        nanos += Double.parseDouble(schedule.substring(0, schedule.indexOf(' ')));
+                    }
+                } catch (IOException _) {
+                    // It has just ended, as those that only a start needs do.
                 }
             }
         }

@@ -51,9 +51,17 @@ class ForeignFolderTest {
             stores.start(0, 1);
             assertThat(stores.awaitProblem(0)).contains("of another replica");
             stores.assertKept("meanwhile", 5);
+            stores.awaitReady(1);
 
-            stores.stop(0);
-            Stores.put(dir.resolve("right"), stores.folder(0));
+            // The operator's way to say that such a copy is meant, here with the third folder empty.
+            stores.stop(0, 1, 2);
+            Folders.delete(stores.folder(0));
+            Folders.delete(stores.folder(2));
+            stores.start(0, 1, 2);
+            assertThat(stores.awaitProblem(0)).contains("two of the three");
+            stores.stop(0, 1, 2);
+            Stores.put(stores.folder(1), stores.folder(0));
+            Files.delete(stores.folder(0).resolve("log/identity"));
             stores.control().up();
             assertThat(cluster.balance("shopper:ada")).isEqualTo(opening + 25);
         }

@@ -126,9 +126,9 @@ public final class Reception {
         if (standing == Standing.FROM_BEFORE_START) {
             traffic.account(retry).unbookedReturn();
         }
-        OptionalLong slot = refused.slot(retry.intention());
+        OptionalLong slot = remembers(retry) ? refused.slot(retry.intention()) : OptionalLong.empty();
         boolean onTime = standing != Standing.VOID || (slot.isPresent() && AppointmentBook.isDue(slot.getAsLong()));
-        if (onTime) {
+        if (onTime && remembers(retry)) {
             refused.vacate(retry.intention());
         }
         return onTime;
@@ -165,7 +165,7 @@ public final class Reception {
 
     /** Whether one more call may go on that no first attempt and no booking has paid for. If so, it is counted. */
     public boolean releasesSpare(TrafficClass traffic) {
-        return traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
+        return !traffic.spareIsPromised() && traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
     public void answered(Arrival attempt, Visit visit) {
@@ -188,9 +188,11 @@ public final class Reception {
         }
         long intention = attempt.intention();
         // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
-        long heldSlot = visit == Visit.FIRST ? 0 : refused.slot(intention).orElse(0);
+        long heldSlot = visit != Visit.FIRST && remembers(attempt)
+                ? refused.slot(intention).orElse(0)
+                : 0;
         if (heldSlot > 0) {
-            return booked(intention, heldSlot);
+            return heldSlot < patienceLeft(attempt) ? booked(intention, heldSlot) : new Hint(heldSlot, null);
         }
         troubled(attempt, visit, traffic);
         // A caller who has timed out has chosen a time of its own.

@@ -19,6 +19,9 @@ public final class TrafficClass {
     /** With fewer first attempts missing, a gap may be chance. */
     private static final double DESERTED_MISSING = 8;
 
+    /** With fewer first attempts a second, the overdrafts of many servers add up to more than the bound has room for. */
+    private static final double SPARSE_RATE = 100;
+
     /** In answers, so that a stall does not make it forget. */
     private static final double COPY_MEMORY = 1024;
 
@@ -97,6 +100,14 @@ public final class TrafficClass {
         if (allowed != share) {
             share = allowed;
         }
+    }
+
+    /**
+     * The spare can be spent once. A busy server sees whether its slots are taken up, and gives away those that are not.
+     * One with little traffic cannot tell that from chance, and keeps the spare for them.
+     */
+    boolean spareIsPromised() {
+        return servers > 1 && bookedAheadNanos() > 0 && usualPerSecond() < SPARSE_RATE;
     }
 
     /** Whether first attempts have stopped, and with them the pacer's income. */

@@ -7,6 +7,7 @@ import dev.tallowpay.gateway.admission.Shop.Crowd;
 import dev.tallowpay.gateway.admission.Shop.Manner;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,18 @@ class ShoppersWaitTest {
         run(shop, 45);
 
         assertThat(obedient.finished(10, 14)).isGreaterThan(0.98);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 5000, 12_000})
+    void aMixOfAllCallersAtManyGatewaysStaysUnderTheBound(int perSecond) {
+        Shop shop = shop(40, 4, perSecond);
+        Crowd waiting = shop.crowd(Manner.WAITING, _ -> perSecond / 4.0);
+        Stream.of(Manner.BRIEF, Manner.STOCK, Manner.RUDE).forEach(manner -> shop.crowd(manner, _ -> perSecond / 4.0));
+        shop.backend.freeze(4, 10, 14);
+        run(shop, 45);
+
+        assertThat(waiting.finished(10, 14)).isGreaterThan(0.99);
     }
 
     @Test

@@ -49,9 +49,10 @@ final class JvmCommand {
             "-XX:+UseG1GC",
             "-XX:ActiveProcessorCount=2",
             "-XX:MaxGCPauseMillis=10",
+            // G1 would in time touch all of a heap that it was given at the start.
+            "-Xms128m",
             "-XX:NewSize=8m",
             "-XX:MaxNewSize=32m",
-            "-XX:MaxTenuringThreshold=1",
             "-XX:+UseTransparentHugePages");
 
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
@@ -104,7 +105,7 @@ final class JvmCommand {
     private static List<String> collectorFlags(Tier tier, int heapMib) {
         return tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB
                 ? SHORT_PAUSES
-                : Stream.concat(SERIAL.stream(), Stream.of("-Xmn" + heapMib / 8 + "m"))
+                : Stream.concat(SERIAL.stream(), Stream.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 8 + "m"))
                         .toList();
     }
 
@@ -123,7 +124,7 @@ final class JvmCommand {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(common);
         words.addAll(aotFlags(slot.tier()));
-        words.addAll(List.of("-Xms" + plan.heapMib() + "m", "-Xmx" + plan.heapMib() + "m"));
+        words.add("-Xmx" + plan.heapMib() + "m");
         words.addAll(collectorFlags(slot.tier(), plan.heapMib()));
         words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());

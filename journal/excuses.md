@@ -32,7 +32,7 @@ time. These mistakes of the meter showed on the way:
 Read to the letter, a fault that is followed within 10 s by another never recovers, however well the system does. The first rule restarted the clock
 at the later fault's end, and so timed only the last of a series: a fault could take 14 s, be interrupted, and take 14 s more. Now each is timed from
 its own end, and its clock only stops while another is in force. If goodput was back and the next fault cut the 10 s short, they must be seen after
-that one. What this cannot see is a relapse that the next fault happened to hide.
+that one. What this cannot see is a relapse that the next fault happened to hide. The stopping of the clock was [later removed](verdicts.md#recovery-beside-a-later-fault).
 
 ## Which refusals count
 

@@ -71,3 +71,43 @@ not measure the two apart. The rivals' hot paths are the same code, so every row
 
 The same change moved naive's tipping point. Before it, naive needed 44 s to recover at 5,000 checkouts/s and did not
 recover at 7,500; after it, 3.9 s and 40 s. At 10,000 it stayed down on every run, before and after.
+
+## Two more rivals, and evener terms
+
+Once the product could hold a request at the gateway, the obvious questions were whether simply waiting would do as well, and whether a
+budget in the proxy would. All runs here are `mixed-crowd` on `small`, one each, on 12 cores of a busy shared machine and without start-up
+caches unless said. They chose settings; they are not results.
+
+**`waiting`** puts a queue before the AIMD limit on every route, and holds a call there while no peer is usable.
+
+| Queue | Checkouts/s | Lost | p99 wait | Worst load | What happened |
+|---|---:|---:|---:|---:|---|
+| Earliest deadline first, dropped with 50 ms left, the product's heap; with its cache | 28,000 | 948,541 | 29.8 s | 2.77x | It collapsed in the warm-up and never came back. The gateways were saturated, and the tiers behind them idle. |
+| The same order, dropped with 500 ms left (or a quarter of the time), 2 GiB heap | 16,700 | 12 | 11.1 s | 2.22x | It worked off the warm-up's backlog, and then the stall's. |
+| Newest first, otherwise the same | 16,700 | 2,011 | 19.2 s | 1.99x | The oldest ran out of time. Recovery was not seen. |
+| **Earliest deadline first, 500 ms, 2 GiB** | 8,400 | 0 | 9.7 s | 3.94x | Patient callers waited 4.3 s at p99, the length of the stall. |
+
+The first row differs from the second in load, margin and heap at once, so we do not know which mattered most. The two middle rows were both
+overloaded before the stall, and the machine's other work differed between them. We had expected newest-first to win, as it does
+against lasting overload; but a stall's backlog is finite, and it is the oldest who have least time.
+
+**`retry-budget`** retries refused calls at the gateway, and charges those and the devices' marked retries to one budget. Finagle's window of
+10 s would save up two seconds' worth of retries, so the window is 1 s and the share 18%. It then ties with `netflix-spread`: a budget cannot see
+a stock client's unmarked retries, and cannot slow what devices send to the gateway.
+
+| At 8,400 checkouts/s | `Retry-After` | Lost | of them stock clients | At the gateway | Behind it |
+|---|---|---:|---:|---:|---:|
+| `netflix-spread` | always 1 s | 1,928 | 1,911 | 1.40x | 2.14x |
+| `retry-budget` | always 1 s | 1,710 | 1,612 | 1.39x | 2.24x |
+| **`netflix-spread`** | **1 to 4 s, at random** | 107 | 90 | 1.39x | 1.71x |
+| **`retry-budget`** | **1 to 4 s, at random** | 113 | 76 | 1.39x | 1.62x |
+
+The constant hint was one more mistake that flattered us: it cost the rivals 15 to 18 times as many checkouts. With patience spread from 5 s,
+no rival stays under 1.2x, and all three lose few checkouts when there is capacity to spare.
+
+Three other terms were uneven, and are now the same for every policy; we did not measure each apart.
+
+- Rivals kept sending to a peer that had stopped answering pings. With that gone, `naive` at the demo's 8,400 checkouts/s reached 10.4x and lost
+  31% of the stalled checkouts, but was back in 0.1 s. Where it collapses has to be measured again.
+- They started from the product's cache, which holds none of their classes. Each now has its own, from the same training.
+- Their devices stated a whole deadline even when less patience was left.

@@ -17,6 +17,8 @@ class SeveralMachinesTest extends DrillFixture {
     void machinesRunTheirOwnPartsAndCheckMergesThem() throws IOException {
         Path dir = initOnTwoHosts();
         Path scenario = scenario("- {kind: freeze, target: {tier: ledger}, at: 3s, for: 2s}");
+        // Or the drills might make the start-up cache first, and miss their start.
+        Shell.tallowpay("build").ok();
         Instant start = Instant.now().plusSeconds(40);
 
         Stream.of("a", "b")

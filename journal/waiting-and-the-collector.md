@@ -1,0 +1,28 @@
+# Waiting requests and the collector
+
+## The problem
+
+The queue passed every simulation and failed its first real drill: at 31,000 a second it never drained, and 5.5% of checkouts were lost. Goodput fell to nothing
+about once a second. A waiting request is some 16 objects and 800 bytes that live for seconds, so each young collection copied all that had come since the last.
+The pauses were 130 to 320 ms. Requests that waited through one earned nothing, and the rest of the spare went on the bunch.
+
+## Options
+
+`waiting-shoppers` at 25,000 a second, each on an 8-core virtual machine of its own, one run each. The machines differed by up to a factor of two, so only the pauses compare well.
+
+| Gateway's collector | Longest pauses | p99 wait | Verdict |
+|---|--:|--:|---|
+| Serial, 170 MiB young | 199 to 317 ms | 25.2 s | fail |
+| Serial, 24 MiB young, tenuring 1 | 62 to 152 ms | 4.3 s | fail: recovery 4.2 s |
+| **G1, 10 ms goal** | 27 to 33 ms | 3.9 s | pass |
+| G1, pre-touched, tenuring 1 | 39 to 105 ms | 4.7 s | pass |
+| ZGC, 512 MiB | none | 9.0 s | fail |
+| ZGC, 1 GiB | none | 3.9 s | pass; failed the 10 s stall |
+| Generational Shenandoah | 3 ms | 23.8 s | fail, on a machine that was already over capacity |
+
+The concurrent collectors need CPU just when there is none, and ZGC twice the heap. G1's young generation is capped at 32 MiB, since it would otherwise grow in calm times, and
+the first collection of a stall would be a long one. With the whole heap committed and tenuring at 1, memory grew by 12.6% in a minute of overload, so the heap now starts at 128 MiB.
+
+Small heaps keep the serial collector: they are chosen for fleets on one machine, where each gateway holds few requests.
+
+Not built: keeping waiters off the heap. The HTTP stream and its callbacks would stay on it, and they are half of the objects.

@@ -75,9 +75,11 @@ class Review:
         passed = span[Count.GOOD] / first[Count.SENT]
         self._most("tickets", "passed on", passed, LIMIT, span)
         enough = {use: tries for use, tries in admitted.items() if len(tries) >= LEAST_CHEATS}
-        self.probes.append(Probe("tickets", "tickets", "some", "too few", HONEST in enough))
+        self.probes.append(
+            Probe("tickets", "tickets", "some", "too few", enough.keys() >= {*HONEST})
+        )
         for use, tries in sorted(enough.items()):
-            if use == HONEST:
+            if use in HONEST:
                 self._least("tickets", use, sum(tries) / len(tries), 0.9, span)
             else:
                 self._most("tickets", use, sum(tries) / len(tries), MOST_CHEATS_ADMITTED, span)

@@ -13,10 +13,11 @@ from audit.load.wire import Request
 from audit.record import Attempt, Clock
 
 ORDER = {"merchant": "box", "items": [{"sku": "a", "quantity": 1}], "expected_total": 1}
-HONEST = "as told"
-_USES = (HONEST, "forged", "for another key", "early", "late", "unmarked")
+HONEST = ("as told", "on time, unmarked")
+_USES = (*HONEST, "forged", "for another key", "early", "late", "early, unmarked")
 _ARRIVING_S = 0.4
-_EARLY_S, _LATE_S = 0.25, 3.25
+# A caller who is on time needs no ticket, so a forgery could only help one who is not.
+_OFFSETS_S = {"early": -0.25, "early, unmarked": -0.25, "forged": -0.25, "late": 3.25}
 # Retries are thinned for a second after a stall, so the first slots prove nothing.
 _LEAST_WAIT_S = 2.0
 
@@ -55,16 +56,17 @@ class TicketHolders:
         ticket, use = refusal.headers.get("retry-ticket"), _USES[index % len(_USES)]
         if not ticket or hint_s(refusal) < _LEAST_WAIT_S:
             return
-        due = refusal.ended + hint_s(refusal) + {"early": -_EARLY_S, "late": _LATE_S}.get(use, 0)
+        due = refusal.ended + hint_s(refusal) + _OFFSETS_S.get(use, 0)
         await asyncio.sleep(due - self._clock.now())
         right = {"Attempt": "2", "Retry-Ticket": ticket}
         headers = {
             "forged": right | {"Retry-Ticket": _altered(ticket, index // len(_USES))},
             "for another key": right | {"Idempotency-Key": f"other{index}"},
-            "unmarked": {"Attempt": "1"},
+            "on time, unmarked": {"Attempt": "1"},
+            "early, unmarked": {"Attempt": "1"},
         }.get(use, right)
         self.admitted[use].append((await self._send(request, headers)).status == 201)
-        if use == HONEST:
+        if use == "as told":
             self.admitted["reused"].append((await self._send(request, right)).status == 201)
 
     async def _send(self, request: Request, headers: dict[str, str]) -> Attempt:

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.state;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * An owner's total 0 and feed 0, as they stand. It is good until the next change to any account.
@@ -9,7 +11,8 @@ import java.nio.ByteBuffer;
  * @param lastEntry where in the journal the feed's last entry is, or {@link Journal#NOWHERE}
  */
 record Account(byte[] key, int probe, boolean hasBalance, long balance, long length, long lastEntry) {
-    private static final int CACHED_BYTES = 3 * Long.BYTES + Integer.BYTES;
+    private static final int CACHED_WORDS = 4;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     byte[] name() {
         return StorageKeys.nameOf(key);
@@ -37,17 +40,20 @@ record Account(byte[] key, int probe, boolean hasBalance, long balance, long len
     }
 
     static Account fromCache(byte[] key, byte[] cached) {
-        ByteBuffer in = ByteBuffer.wrap(cached);
-        int head = in.getInt();
-        return new Account(key, head / 2, head % 2 == 1, in.getLong(), in.getLong(), in.getLong());
+        int head = (int) word(cached, 0);
+        return new Account(key, head / 2, head % 2 == 1, word(cached, 1), word(cached, 2), word(cached, 3));
     }
 
     byte[] forCache() {
-        return ByteBuffer.allocate(CACHED_BYTES)
-                .putInt(2 * probe + (hasBalance ? 1 : 0))
-                .putLong(balance)
-                .putLong(length)
-                .putLong(lastEntry)
-                .array();
+        byte[] cached = new byte[CACHED_WORDS * Long.BYTES];
+        WORD.set(cached, 0, 2L * probe + (hasBalance ? 1 : 0));
+        WORD.set(cached, Long.BYTES, balance);
+        WORD.set(cached, 2 * Long.BYTES, length);
+        WORD.set(cached, 3 * Long.BYTES, lastEntry);
+        return cached;
+    }
+
+    private static long word(byte[] cached, int number) {
+        return (long) WORD.get(cached, number * Long.BYTES);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The index keeps one entry for each hash. An account whose hash another has takes its next free one.
  */
 final class Accounts {
-    /** It fits an account with a name of up to 26 bytes. */
+    /** It fits an account with a name of up to 22 bytes. */
     static final int CACHE_GRAIN = 64;
 
     private final Archive archive;

@@ -5,6 +5,9 @@ import dev.tallowpay.store.state.records.ChunkRecord;
 import dev.tallowpay.store.state.records.FeedRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * A gapless list with positions from 1, appended to at one end and perhaps trimmed at the other.
@@ -14,9 +17,14 @@ import java.util.List;
  * chunks begin and end may differ between replicas; nothing that is read depends on it.
  */
 final class Feed {
+    private static final int RECENT_CHUNKS = 256;
+
     private final Table chunks;
     private final byte[] prefix;
     private final int chunkBytes;
+    /** Where the latest chunks end, after where the one before them does. Those are found without a scan. */
+    private final NavigableSet<Long> recentEnds = new TreeSet<>();
+
     private OpenChunk newest;
     private long length;
     private long trimmedThrough;
@@ -46,6 +54,12 @@ final class Feed {
 
     void sealIfOver(int bytes) {
         if (newest.sizeBytes() > bytes) {
+            if (recentEnds.isEmpty()) {
+                recentEnds.add(sealedThrough());
+            } else if (recentEnds.size() > RECENT_CHUNKS) {
+                recentEnds.removeFirst();
+            }
+            recentEnds.add(length);
             chunks.put(StorageKeys.chunk(prefix, length), newest.toBytes().toByteArray());
             newest = new OpenChunk();
         }
@@ -63,10 +77,12 @@ final class Feed {
             return;
         }
         if (after < sealedThrough()) {
-            chunks.scan(prefix, StorageKeys.chunk(prefix, after + 1), (key, value) -> {
-                List<ByteString> entries =
-                        Records.parse(ChunkRecord.parser(), value).getEntriesList();
-                fill(page, entries, StorageKeys.lastPositionOf(key), after);
+            visitChunks(after, (key, value) -> {
+                fill(
+                        page,
+                        Records.parse(ChunkRecord.parser(), value).getEntriesList(),
+                        StorageKeys.lastPositionOf(key),
+                        after);
                 return !page.isFull();
             });
         }
@@ -103,13 +119,34 @@ final class Feed {
         return length - newest.count();
     }
 
+    /** Those that hold entries after a position. */
+    private void visitChunks(long after, Visitor visitor) {
+        if (!isRecent(after)) {
+            chunks.scan(prefix, StorageKeys.chunk(prefix, after + 1), visitor);
+            return;
+        }
+        for (long end : recentEnds.tailSet(after, false)) {
+            byte[] key = StorageKeys.chunk(prefix, end);
+            if (!visitor.visit(key, Objects.requireNonNull(chunks.get(key)))) {
+                return;
+            }
+        }
+    }
+
+    private boolean isRecent(long after) {
+        return !recentEnds.isEmpty() && after >= recentEnds.first();
+    }
+
     private void deleteChunks(long through) {
         List<byte[]> spent = new ArrayList<>();
-        // Starting after the trimmed entries skips the tombstones of earlier trims.
-        chunks.scan(
-                prefix,
-                StorageKeys.chunk(prefix, trimmedThrough + 1),
-                (key, value) -> StorageKeys.lastPositionOf(key) <= through && spent.add(key));
+        if (isRecent(trimmedThrough)) {
+            recentEnds
+                    .subSet(trimmedThrough, false, through, true)
+                    .forEach(end -> spent.add(StorageKeys.chunk(prefix, end)));
+        } else {
+            // Starting after the trimmed entries skips the tombstones of earlier trims.
+            visitChunks(trimmedThrough, (key, value) -> StorageKeys.lastPositionOf(key) <= through && spent.add(key));
+        }
         spent.forEach(chunks::delete);
     }
 

@@ -34,7 +34,7 @@ final class Mutations {
         for (Mutation mutation : mutations) {
             switch (mutation.getKindCase()) {
                 case PUT -> put(owner, mutation.getPut());
-                case DELETE -> owner.delete(mutation.getDelete());
+                case DELETE -> owner.head().delete(mutation.getDelete());
                 case ADD ->
                     add(owner, mutation.getAdd().getCounter(), mutation.getAdd().getDelta());
                 case APPEND ->
@@ -51,7 +51,7 @@ final class Mutations {
                 .setValue(put.getValue())
                 .setNumber(put.getNumber())
                 .build();
-        owner.put(row);
+        owner.head().put(row);
         if (put.getPublish()) {
             published.add(owner.name(), row);
         }
@@ -62,11 +62,11 @@ final class Mutations {
             owner.setTotal(counter.getTotal(), saturatedSum(owner.count(counter), delta));
             return;
         }
-        Row stored = owner.row(counter.getRow());
+        Row stored = owner.head().row(counter.getRow());
         Row.Builder row = stored == null
                 ? Row.newBuilder().setName(counter.getRow()).setNumber(owner.initial(counter))
                 : stored.toBuilder();
-        owner.put(row.setNumber(saturatedSum(row.getNumber(), delta)).build());
+        owner.head().put(row.setNumber(saturatedSum(row.getNumber(), delta)).build());
     }
 
     static long saturatedSum(long count, long delta) {

@@ -161,7 +161,7 @@ final class OnceKeys {
                     .build();
         }
         if (!filter.mayContain(StorageKeys.shortHash(storageKey))
-                || !owners.forReading(StorageKeys.ownerName(ownerKey)).mayHaveKey(storageKey)) {
+                || !owners.forReading(StorageKeys.ownerName(ownerKey)).head().mayHaveKey(storageKey)) {
             return null;
         }
         byte[] stored = table.get(storageKey);
@@ -173,7 +173,7 @@ final class OnceKeys {
     }
 
     private void store(Owner owner, byte[] key, KeyRecord.Builder record) {
-        owner.noteKey(key);
+        owner.head().noteKey(key);
         int hash = StorageKeys.shortHash(key);
         filter.add(hash);
         hashes.add(hash);

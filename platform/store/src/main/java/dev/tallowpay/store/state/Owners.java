@@ -11,13 +11,13 @@ final class Owners {
     /** Few enough that they die young, and are still in the processor's cache when saved. */
     private static final int MANY = 256;
 
-    private final Heads heads;
+    private final Storage storage;
     private final Accounts accounts;
     private final Statements statements;
     private final Map<String, Owner> touched = new HashMap<>();
 
-    Owners(Heads heads, Accounts accounts, Statements statements) {
-        this.heads = heads;
+    Owners(Storage storage, Accounts accounts, Statements statements) {
+        this.storage = storage;
         this.accounts = accounts;
         this.statements = statements;
     }
@@ -45,16 +45,11 @@ final class Owners {
     }
 
     void save() {
-        for (Owner owner : touched.values()) {
-            if (owner.isChanged()) {
-                heads.put(owner.key(), owner.toRecord());
-            }
-        }
+        touched.values().forEach(Owner::save);
         touched.clear();
     }
 
     private Owner load(String name) {
-        byte[] key = StorageKeys.owner(name);
-        return new Owner(heads.table(), accounts, statements, name, key, heads.get(key));
+        return new Owner(storage, accounts, statements, name);
     }
 }

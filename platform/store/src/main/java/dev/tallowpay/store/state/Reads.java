@@ -34,7 +34,7 @@ final class Reads {
             case COUNTER ->
                 Found.newBuilder().setNumber(owner.count(read.getCounter())).build();
             case ROW -> {
-                Row row = owner.row(read.getRow());
+                Row row = owner.head().row(read.getRow());
                 yield row == null
                         ? Found.getDefaultInstance()
                         : Found.newBuilder().addRows(row).build();
@@ -48,7 +48,7 @@ final class Reads {
     private static Found scan(Owner owner, Read.Scan scan) {
         Found.Builder found = Found.newBuilder();
         Page<Row> page = new Page<>(scan.getLimit());
-        owner.scan(scan.getPrefix(), scan.getAfter(), row -> {
+        owner.head().scan(scan.getPrefix(), scan.getAfter(), row -> {
             if (page.isFull()) {
                 found.setMore(true);
                 return false;
@@ -76,8 +76,8 @@ final class Reads {
                 long count = owner.count(range.getCounter());
                 yield (!range.hasMin() || count >= range.getMin()) && (!range.hasMax() || count <= range.getMax());
             }
-            case ROW_EXISTS -> owner.row(condition.getRowExists()) != null;
-            case ROW_MISSING -> owner.row(condition.getRowMissing()) == null;
+            case ROW_EXISTS -> owner.head().row(condition.getRowExists()) != null;
+            case ROW_MISSING -> owner.head().row(condition.getRowMissing()) == null;
             case FEWER_ROWS -> hasFewerRows(owner, condition.getFewerRows());
             case KIND_NOT_SET -> throw new IllegalArgumentException("unchecked condition");
         };
@@ -85,7 +85,7 @@ final class Reads {
 
     private static boolean hasFewerRows(Owner owner, Condition.FewerRows bound) {
         int[] seen = {0};
-        owner.scan(bound.getPrefix(), "", row -> ++seen[0] < bound.getThan());
+        owner.head().scan(bound.getPrefix(), "", row -> ++seen[0] < bound.getThan());
         return seen[0] < bound.getThan();
     }
 }

@@ -41,7 +41,7 @@ final class Shard {
         this.feeds = new ShardFeeds(table);
         Accounts accounts = new Accounts(storage);
         this.owners = new Owners(
-                storage.heads(),
+                storage,
                 accounts,
                 new Statements(storage.archive(), storage.heads().cache()));
         this.keyHashes = storage.keyHashes();

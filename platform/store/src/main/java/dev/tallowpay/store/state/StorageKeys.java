@@ -76,12 +76,14 @@ final class StorageKeys {
     }
 
     static byte[] owner(byte[] name) {
-        return ByteBuffer.allocate(KIND_AT + 2 + name.length)
-                .putShort((short) Placement.slotOf(name))
-                .put(HEAD)
-                .put((byte) name.length)
-                .put(name)
-                .array();
+        byte[] key = new byte[KIND_AT + 2 + name.length];
+        int slot = Placement.slotOf(name);
+        key[0] = (byte) (slot >>> Byte.SIZE);
+        key[1] = (byte) slot;
+        key[KIND_AT] = HEAD;
+        key[KIND_AT + 1] = (byte) name.length;
+        System.arraycopy(name, 0, key, KIND_AT + 2, name.length);
+        return key;
     }
 
     static byte[] nameOf(byte[] owner) {

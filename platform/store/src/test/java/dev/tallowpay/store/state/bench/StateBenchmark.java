@@ -27,6 +27,7 @@ public final class StateBenchmark {
     private static final int ROUND = 800;
 
     private static final int ENTRY = 100;
+    private static final int REPLAYED = 160_000;
     private static final int REPORTS = 10;
 
     /** In these the code is still being compiled. */
@@ -34,7 +35,7 @@ public final class StateBenchmark {
 
     private final Traffic traffic;
     private final Path folder;
-    private final StateMachine state;
+    private StateMachine state;
     private long index;
     private long inCallsNanos;
     private long longestCallNanos;
@@ -51,12 +52,23 @@ public final class StateBenchmark {
         StateBenchmark benchmark = new StateBenchmark(folder, Integer.parseInt(args[3]));
         benchmark.fill(args[1].equals("cart"), Long.parseLong(args[2]) / ROUND / REPORTS);
         benchmark.timeReads();
-        benchmark.state.close();
+        benchmark.restart(args[1].equals("cart"));
+    }
+
+    /** A restart applies about this much again, with empty caches and filters. */
+    private void restart(boolean carts) throws IOException {
+        state.close();
         long start = System.nanoTime();
         try (StateMachine reopened = open(folder)) {
             System.out.printf(
                     "reopened at entry %d in %d ms%n",
                     reopened.appliedIndex(), (System.nanoTime() - start) / 1_000_000);
+            state = reopened;
+            inCallsNanos = 0;
+            for (int writes = 0; writes < REPLAYED; writes += ROUND) {
+                round(carts);
+            }
+            System.out.printf("the next %d writes took %d ms%n", REPLAYED, inCallsNanos / 1_000_000);
         }
     }
 

@@ -11,4 +11,4 @@ Its last line gives checkouts a second, CPU per checkout and recovery time.
 
 The first passing drill, a few commits earlier, was `small` on 16 shared cores at 21,000 checkouts/s: recovery 0.09 s,
 all 84,141 stalled checkouts finished, amplification 1.176, 286 CPU-us a checkout. The comparison with later code on a quiet
-machine is in [performance.md](../docs/performance.md#capacity-beside-postgresql), and an earlier one in [full-size.md](full-size.md).
+machine is in [results-0.3.0.md](results-0.3.0.md#capacity-beside-postgresql), and an earlier one in [full-size.md](full-size.md).

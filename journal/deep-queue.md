@@ -47,7 +47,7 @@ few calls, and any hiccup overflowed it.
 |---|---|
 | Keep three quarters of the limit for light callers | Not built. A large honest merchant would be refused in hiccups that the queue is there to absorb. |
 | Do not count refusals of heavy callers as demand | Not built. One shopper could then keep everyone waiting 200 ms. |
-| **Hold light callers against their own work in flight; judge swamping for each class, and pass it downwards only** | Kept. [The audit](../docs/audit.md) has the figures. |
+| **Hold light callers against their own work in flight; judge swamping for each class, and pass it downwards only** | Kept. [The audit](results-0.3.0.md#the-crowds) has the figures. |
 
 ## The gateway's lateness was not the scheduler
 

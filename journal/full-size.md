@@ -1,7 +1,7 @@
 # 250 processes on one machine
 
 **Problem.** The goal was 80,000 checkouts/s through the `tallowpay` topology on one 32-core machine, generator included. After five tries it is
-reached in **two runs of three**; the figures are in [performance.md](../docs/performance.md). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
+reached in **two runs of three**; the figures are in [results-0.3.0.md](results-0.3.0.md#performance). Unless a section says otherwise, runs are on an otherwise idle 32-core AMD EPYC virtual
 machine, three for each row, taken in turn.
 
 ## First try: the harness fell over

@@ -3,7 +3,7 @@
 ## The problem
 
 With 100 million keys, release 0.2.0 had a capacity of 17,400 for an empty store's 49,200. It answered as much, with spikes in its tail ([several-machines.md](several-machines.md#a-hundred-million-keys)).
-The figures that stand are in [performance-cluster.md](../docs/performance-cluster.md#a-full-store).
+The figures of 0.3.0 are in [results-0.3.0.md](results-0.3.0.md#a-full-store).
 
 ## What was changed
 

@@ -70,4 +70,4 @@ The length of a history costs nothing, as a page is a seek. The worst gap was th
 names once, and redoing only the time of day between entries, took its rendering from 255-296 us to 185-218 (three alternating
 runs, in process). The date formatter had been the suspect for nearly all of it; a third is parsing the protobuf, and that is left.
 Removing a line from a full cart stays dear, because a replay must return the same cart, so the cart is stored under the key.
-A later run with 10 million orders is in docs/performance.md.
+A later run with 10 million orders is in results-0.3.0.md.

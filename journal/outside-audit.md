@@ -52,7 +52,7 @@ Besides the documented runs, one went from 0.2.0 to `4f7c2b3`, back, and forward
 
 ## It can fail
 
-The results with planted defects are in [the audit's page](../docs/audit.md#broken-builds). With `no-key-check`, the old keys found 95% of their returns wrong.
+The results with planted defects are in [the audit's page](results-0.3.0.md#broken-builds). With `no-key-check`, the old keys found 95% of their returns wrong.
 
 The later checks were tried on a real record with seven answers altered, such as a gap in a polled page, a decline without cause and a
 ticket beyond the caller's patience. Each was reported, in its own row.

@@ -17,7 +17,7 @@ stall's checkouts that finish within 30 s:
 | Appointments at 15% | 1.15 | 99.9% |
 | Appointments at 18% | 1.18 | 100% |
 
-docs/comparison.md has the same choice measured on the real system.
+results-0.3.0.md has the same choice measured on the real system.
 
 ## Choice
 

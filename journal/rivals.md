@@ -1,7 +1,7 @@
 # Making the rivals as good as we could
 
 A comparison is worth something only if the other side was allowed to win. The current figures are in
-[docs/comparison.md](../docs/comparison.md); this is how the rivals got their settings, and which of our own mistakes
+[results-0.3.0.md](results-0.3.0.md#comparing-policies); this is how the rivals got their settings, and which of our own mistakes
 flattered us on the way. All runs are `compare-4s` on `tiny`, one run each unless said.
 
 ## Defaults

@@ -1,7 +1,7 @@
 # What sets the tail on many machines
 
 **Problem.** Release 0.2.0 held 78,000 checkouts a second within a p99 of 50 ms on three machines, and 77,600 on twelve. Its `peak` missed that p99 on ten.
-The figures that stand, and the machines, are in [performance-cluster.md](../docs/performance-cluster.md). The machines were two to three times as fast for this work as
+The figures of 0.3.0, and the machines, are in [results-0.3.0.md](results-0.3.0.md#performance-on-several-machines). The machines were two to three times as fast for this work as
 for 0.2.0, and one machine's speed drifts within minutes. So only rows of one table compare, and each is one run.
 
 ## Fewer crossings

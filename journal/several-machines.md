@@ -1,7 +1,7 @@
 # Several machines
 
 **Problem.** One machine could not carry the 250 processes of `tallowpay` at the peak ([full-size.md](full-size.md)), and no fault had
-yet been inflicted on a real machine. The figures that stand are in [performance-cluster.md](../docs/performance-cluster.md), which
+yet been inflicted on a real machine. The figures of 0.3.0 are in [results-0.3.0.md](results-0.3.0.md#performance-on-several-machines), which
 also describes the machines. This is the work up to 0.2.0, and [scaling.md](scaling.md) what followed.
 
 ## Few processes or many

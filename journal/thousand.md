@@ -3,7 +3,7 @@
 ## Goal
 
 `thousand` should start within 90 s in under 100 GiB, and pass `ledger-stall` at 70% of its capacity. The first two are met, and the third is not.
-The figures that stand are in [performance.md](../docs/performance.md).
+The figures of 0.3.0 are in [results-0.3.0.md](results-0.3.0.md#performance).
 
 ## The runs
 

@@ -1,4 +1,4 @@
-# Faults that you inflict on real machines, at these times after --start-at. See docs/performance-cluster.md.
+# Faults that you inflict on real machines, at these times after --start-at. See docs/scenarios.md.
 duration: 285s
 # Nearly empty accounts are declined; the thresholds below judge the time before the faults.
 expects_refusals: true

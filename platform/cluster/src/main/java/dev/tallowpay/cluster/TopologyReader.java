@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Reads and checks a topology file. docs/operations.md describes its keys. */
+/** Reads and checks a topology file. docs/deployment.md describes its keys. */
 final class TopologyReader {
     private static final int MAX_NODES = 2_000;
     private static final long MAX_OPENING_CREDIT = 1_000_000_000_000L;

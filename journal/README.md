@@ -1,0 +1,106 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day, with
+the class names and paths of that day. The [manual](../README.md#docs) describes the present.
+
+## Stalls and retries
+
+- [One queue and one pacer](one-queue-one-pacer.md): who waits at the gateway, and what lets them through.
+- [Slots at any gateway](slots-at-any-gateway.md): a booking needs neither its gateway nor a ticket.
+- [Waiting and the collector](waiting-and-the-collector.md): why gateways use G1.
+- [Retry appointments](retry-appointments.md): booked retries against backoff and budgets. *Partly superseded by the first two entries.*
+- [The return account](return-account.md): what a book is filled for, and asking for room.
+- [Slack](slack.md): what uses up the room under 1.2. *Partly superseded by [the pacer](one-queue-one-pacer.md).*
+- [False marks](false-marks.md): strangers who claim to be retrying.
+- [Unmarked retries](unmarked-retries.md): recognising them by key, and holding the rate after a gap.
+- [Late first attempts](late-first-attempts.md): bunches from the callers' link.
+- [Honest holds](honest-holds.md): when a hold refused honest traffic.
+- [Bunched calls](bunched-calls.md): inner tiers queue them.
+- [Late refusals](late-refusals.md): refuse early, or not at all.
+
+## Overload
+
+- [The concurrency limit](concurrency-limit.md): reported queueing in place of a latency baseline.
+- [A deep queue](deep-queue.md): queue first, shed later.
+- [Swamping](swamping.md): three times capacity for ten minutes.
+
+## The gateway
+
+- [Request age](request-age.md): when a deadline starts.
+- [Same meaning](same-meaning.md): one request over two protocols.
+- [The HTTP edge](http-edge.md): what it costs. *Its choice of codec is superseded by the next entry.*
+- [Our own HTTP/2](own-http2.md): framing it ourselves.
+- [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
+- [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*
+- [A woken gateway](woken-gateway.md): what it does with a backlog.
+- [A starved gateway](starved-gateway.md): a flood on half a core.
+
+## The library and the client
+
+- [Adapters](library-adapters.md): the design in other people's services.
+- [Inferred shares](inferred-shares.md): sharing a queue that nobody reports.
+- [Slower or saturated](slower-or-saturated.md): telling the two apart.
+- [A silent gateway](silent-gateway.md): the survey, and the spread of returns. *Partly superseded by [the return account](return-account.md).*
+- [Closed connections](closed-connections.md): they are no silence.
+
+## Pricing, the ledger and links
+
+- [Lanes and turns](lanes-and-turns.md): one loop a node, and subsets of peers.
+- [Shifts](shifts.md): who in a subset does the work.
+- [The catalog copy](catalog-copy.md): how a pricing node gets its prices.
+- [The settlement relay](settlement-relay.md): who carries the outbox.
+- [Lost history](lost-history.md): shards that disagree about what they have settled.
+
+## Replication
+
+- [Our own Raft](own-raft.md): why not SOFAJRaft.
+- [The rejoin rule](rejoin-rule.md): a replica asks both peers.
+- [Data identity](data-identity.md): foreign and damaged folders.
+- [Leader failure](leader-failure.md): replacing a leader only when it helps.
+- [Round spacing](round-spacing.md): batching by load.
+
+## Stored state
+
+- [Checkout rows](checkout-rows.md): what a checkout writes. *Superseded by format 2.*
+- [Owner heads](owner-heads.md): one cached record for each owner.
+- [The write buffer](write-buffer.md): in place of RocksDB's memtable.
+- [Key search](key-search.md): finding that a key is new.
+- [Key hashes](key-hashes.md): filling the filter at a start.
+- [A full store](full-store.md): keeping it as quick as an empty one.
+- [Bulky answers](bulky-answers.md): bounding answers too.
+
+## Processes and cold starts
+
+- [Process control](process-control.md): a folder, and no supervisor.
+- [JVM footprint](jvm-footprint.md): a thousand JVMs on one machine.
+- [The first fault](first-fault.md): the compiler must have seen one before.
+- [Compiling](compiling.md): less, and from a real profile.
+- [CPU priority](cpu-priority.md): who runs on a full machine.
+- [A cold gateway](cold-gateway.md): rehearsing before the port opens.
+- [Cold pricing](cold-pricing.md): the bunch after a tier restarts.
+
+## The harness
+
+- [The load generator](load-generator.md): two million devices on a few connections.
+- [The capacity search](capacity-search.md): one hiccup must not halve it.
+- [Disk faults](disk-faults.md): a preloaded library.
+- [Network faults](network-faults.md): routes in a private namespace.
+- [The checker](checker.md): millions of writes in bounded memory.
+- [Judging deadlines](judging-deadlines.md): without trusting the node.
+- [Excuses](excuses.md): what the checker may allow. *Its rule for overlapping faults is superseded by the next entry.*
+- [Verdicts](verdicts.md): what a record cannot support.
+- [Broken builds](broken-builds.md): showing that the checker can fail.
+- [Rivals](rivals.md): making them as good as we could.
+- [The outside audit](outside-audit.md): a check that has not read the code.
+
+## Past runs
+
+[Today's results](../docs/results.md) supersede the figures in these.
+
+- [The reference system](reference-system.md): what limits it.
+- [The baseline](baseline.md): the first build that passed the stall.
+- [Full size](full-size.md): 250 processes on one machine.
+- [A thousand](thousand.md): 1,000 processes on one machine.
+- [Several machines](several-machines.md): the first runs, and real faults.
+- [Scaling](scaling.md): what sets the tail on many machines.
+- [The results of 0.3.0](results-0.3.0.md): capacity, the fault matrix, rivals and the audit.

@@ -1,5 +1,6 @@
 package dev.tallowpay.domain;
 
+import dev.tallowpay.rpc.wire.Span;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -11,12 +12,25 @@ public final class Digests {
 
     /** The parts are separated by a zero byte, so only the last may contain one, unless its length is fixed. */
     public static byte[] sha256(byte[]... parts) {
-        MessageDigest digest = SHA_256.get();
-        for (byte[] part : parts) {
-            digest.update(part);
-            digest.update((byte) 0);
+        Span[] spans = new Span[parts.length];
+        for (int i = 0; i < parts.length; i++) {
+            spans[i] = Span.of(parts[i]);
         }
-        return digest.digest();
+        return sha256(spans);
+    }
+
+    public static byte[] sha256(Span... parts) {
+        int length = 0;
+        for (Span part : parts) {
+            length += part.length() + 1;
+        }
+        // One update costs less than two for each part.
+        byte[] input = new byte[length];
+        int at = 0;
+        for (Span part : parts) {
+            at = part.copyTo(input, at) + 1;
+        }
+        return SHA_256.get().digest(input);
     }
 
     private static MessageDigest create() {

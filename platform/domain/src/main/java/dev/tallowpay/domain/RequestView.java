@@ -6,6 +6,7 @@ import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.OnceKey;
 
 /**
  * A {@link Request} where it lies. A tier reads of the operation only what it needs, and passes the rest on as it came.
@@ -42,5 +43,13 @@ public record RequestView(
                 .span(Request.KEY_FIELD_NUMBER, key)
                 .span(Request.REQUEST_ID_FIELD_NUMBER, requestId)
                 .span(Request.FINGERPRINT_FIELD_NUMBER, fingerprint);
+    }
+
+    /** Writes the fields of the store's {@link OnceKey}. */
+    public FieldWriter writeOnceKey(FieldWriter once) {
+        return once.span(OnceKey.KEY_FIELD_NUMBER, key)
+                .span(OnceKey.FINGERPRINT_FIELD_NUMBER, fingerprint)
+                .span(OnceKey.REQUEST_ID_FIELD_NUMBER, requestId)
+                .integer(OnceKey.EXPIRES_FIELD_NUMBER, Requests.movesMoney(operationCase) ? 0 : 1);
     }
 }

@@ -5,8 +5,15 @@ import dev.tallowpay.domain.Event;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Credit;
+import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Transfer;
 import dev.tallowpay.store.api.Transfers;
 import java.time.InstantSource;
@@ -31,33 +38,49 @@ final class Accounts {
     void readBalance(Exchange exchange) {
         exchange.read(
                 Read.newBuilder()
-                        .setCounter(Transfers.balance(opening(exchange.request().getCaller())))
+                        .setCounter(Transfers.balance(opening(exchange.view().caller())))
                         .build(),
-                found -> Response.newBuilder().setAccount(Account.newBuilder().setBalance(found.getNumber())));
+                found -> exchange.answer(Response.newBuilder()
+                        .setAccount(Account.newBuilder()
+                                .setBalance(FieldReader.sint64Of(found, Found.NUMBER_FIELD_NUMBER)))));
     }
 
     /**
-     * It is made if the payer, who must be the caller, can afford the amount. The payee's side goes into the outbox in the
-     * same step, and cannot fail.
+     * The {@link StoreRequest} for a transfer from the caller. It is made if the caller can afford the amount. The payee's
+     * side goes into the outbox in the same step, and cannot fail.
      *
      * @param orderId empty if there is none
+     * @param declined the result if the caller cannot
      */
-    Transfer.Builder transfer(String payer, String payee, long amount, Event.Kind kind, String orderId) {
-        return Transfer.newBuilder()
-                .setPayee(payee)
-                .setPayerInitial(opening(payer))
-                .setFloor(Party.of(payer) == Party.OPERATOR ? -ISSUE_LIMIT : 0)
-                .setEpoch(ThreadLocalRandom.current().nextLong() | 1)
-                .setCredit(Credit.newBuilder()
-                        .setPayer(payer)
-                        .setAmount(amount)
-                        .setKind(kind.getNumber())
-                        .setReference(orderId)
-                        .setTimeUnixMs(wallClock.millis())
-                        .setPayeeInitial(opening(payee)));
+    byte[] transfer(Exchange exchange, Span payee, long amount, Event.Kind kind, Span orderId, Span declined) {
+        Span payer = exchange.view().caller();
+        FieldWriter transfer = exchange.writer().begin(StoreRequest.TRANSFER_FIELD_NUMBER);
+        exchange.view().writeOnceKey(transfer.begin(Transfer.ONCE_FIELD_NUMBER)).end();
+        transfer.span(Transfer.PAYEE_FIELD_NUMBER, payee);
+        transfer.begin(Transfer.CREDIT_FIELD_NUMBER)
+                .span(Credit.PAYER_FIELD_NUMBER, payer)
+                .integer(Credit.AMOUNT_FIELD_NUMBER, amount)
+                .span(Credit.REFERENCE_FIELD_NUMBER, orderId)
+                .integer(Credit.KIND_FIELD_NUMBER, kind.getNumber())
+                .integer(Credit.TIME_UNIX_MS_FIELD_NUMBER, wallClock.millis())
+                .sint64(Credit.PAYEE_INITIAL_FIELD_NUMBER, opening(payee))
+                .end();
+        return transfer.sint64(Transfer.PAYER_INITIAL_FIELD_NUMBER, opening(payer))
+                .sint64(Transfer.FLOOR_FIELD_NUMBER, Party.OPERATOR.isKindOf(payer) ? -ISSUE_LIMIT : 0)
+                .span(Transfer.DECLINED_FIELD_NUMBER, declined)
+                .fixed64(
+                        Transfer.EPOCH_FIELD_NUMBER, ThreadLocalRandom.current().nextLong() | 1)
+                .end()
+                .finish();
     }
 
-    private long opening(String subject) {
-        return Party.of(subject) == Party.SHOPPER ? openingCredit : 0;
+    /** The same transfer, for a transaction that has other rules too. */
+    Branch.Builder transferBranch(Exchange exchange, Span payee, long amount, Event.Kind kind, Span orderId) {
+        byte[] command = transfer(exchange, payee, amount, kind, orderId, Span.EMPTY);
+        return Transfers.asBranch(Trusted.parse(StoreRequest.parser(), command).getTransfer());
+    }
+
+    private long opening(Span subject) {
+        return Party.SHOPPER.isKindOf(subject) ? openingCredit : 0;
     }
 }

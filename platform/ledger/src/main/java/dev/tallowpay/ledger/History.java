@@ -1,6 +1,5 @@
 package dev.tallowpay.ledger;
 
-import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Event;
 import dev.tallowpay.domain.Events;
 import dev.tallowpay.domain.Exchange;
@@ -8,10 +7,12 @@ import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Transfers;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -26,28 +27,20 @@ final class History {
     private History() {}
 
     static void listEvents(Exchange exchange) {
-        Page page = exchange.request().getListEvents();
-        list(exchange, page, 0, found -> Response.newBuilder().setEvents(pick(page, found, _ -> true)));
+        Page page = Trusted.parse(Page.parser(), exchange.view().operation());
+        exchange.read(
+                entries(page, 0), found -> answer(exchange, page, found, Response.EVENTS_FIELD_NUMBER, _ -> true));
     }
 
     static void listOrders(Exchange exchange) {
-        Page page = exchange.request().getListOrders();
-        list(
-                exchange,
-                page,
-                LOOK_AHEAD,
-                found -> Response.newBuilder()
-                        .setOrders(pick(page, found, event -> event.getKind() == Event.Kind.ORDER)));
+        Page page = Trusted.parse(Page.parser(), exchange.view().operation());
+        exchange.read(
+                entries(page, LOOK_AHEAD),
+                found -> answer(exchange, page, found, Response.ORDERS_FIELD_NUMBER, History::isOrder));
     }
 
-    /** Polling with a cursor from beyond the end would skip every event up to it. */
-    private static void list(Exchange exchange, Page page, int extra, Function<Found, Response.Builder> answer) {
-        exchange.read(
-                entries(page, extra),
-                found -> page.getAfter() <= found.getNumber()
-                        ? answer.apply(found)
-                        : Response.newBuilder()
-                                .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.UNKNOWN_CURSOR)));
+    private static boolean isOrder(Span event) {
+        return FieldReader.integerOf(event, Event.KIND_FIELD_NUMBER) == Event.Kind.ORDER_VALUE;
     }
 
     private static Read entries(Page page, int extra) {
@@ -59,19 +52,31 @@ final class History {
                 .build();
     }
 
-    private static Events.Builder pick(Page page, Found found, Predicate<Event> wanted) {
-        Events.Builder events = Events.newBuilder();
+    /** An entry of the feed is an {@link Event} but for its sequence, so it is passed on as it is. */
+    private static void answer(Exchange exchange, Page page, Span found, int responseField, Predicate<Span> wanted) {
+        long length = FieldReader.sint64Of(found, Found.NUMBER_FIELD_NUMBER);
+        if (page.getAfter() > length) {
+            // Polling with a cursor from beyond the end would skip every event up to it.
+            exchange.answer(Response.newBuilder()
+                    .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.UNKNOWN_CURSOR)));
+            return;
+        }
+        FieldWriter events = exchange.writer().begin(responseField);
         long position = page.getAfter();
-        for (ByteString entry : found.getEntriesList()) {
-            Event event = Trusted.parse(Event.parser(), entry);
-            if (wanted.test(event)) {
-                if (events.getEventsCount() == page.getLimit()) {
+        int room = page.getLimit();
+        for (var entry = new FieldReader(found); entry.seek(Found.ENTRIES_FIELD_NUMBER); position++) {
+            if (wanted.test(entry.span())) {
+                if (room-- == 0) {
                     break;
                 }
-                events.addEvents(event.toBuilder().setSequence(position + 1));
+                events.begin(Events.EVENTS_FIELD_NUMBER)
+                        .integer(Event.SEQUENCE_FIELD_NUMBER, position + 1)
+                        .fields(entry.span())
+                        .end();
             }
-            position++;
         }
-        return events.setNext(position).setMore(position < found.getNumber());
+        exchange.answer(events.integer(Events.NEXT_FIELD_NUMBER, position)
+                .integer(Events.MORE_FIELD_NUMBER, position < length ? 1 : 0)
+                .end());
     }
 }

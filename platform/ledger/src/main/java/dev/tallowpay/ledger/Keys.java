@@ -5,6 +5,7 @@ import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.StoreRequest;
@@ -30,8 +31,8 @@ final class Keys {
     }
 
     private static void report(Exchange exchange, StoreRequest.Builder question) {
-        exchange.ask(question, answer -> {
-            Decision decision = answer.getDecision();
+        exchange.ask(question.build().toByteArray(), answer -> {
+            Decision decision = Trusted.parse(Decision.parser(), answer);
             exchange.answer(
                     decision.getState() == Decision.State.HISTORY_LOST
                             ? Response.newBuilder()

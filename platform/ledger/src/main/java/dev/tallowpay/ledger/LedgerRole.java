@@ -34,8 +34,8 @@ public final class LedgerRole implements Role {
     }
 
     private void handle(Exchange exchange) {
-        Request request = exchange.request();
-        switch (request.getOperationCase()) {
+        Request.OperationCase operation = exchange.view().operationCase();
+        switch (operation) {
             case PRICED_CHECKOUT -> payments.checkout(exchange);
             case REFUND -> payments.refund(exchange);
             case TOP_UP -> payments.topUp(exchange);
@@ -44,7 +44,7 @@ public final class LedgerRole implements Role {
             case LIST_EVENTS -> History.listEvents(exchange);
             case LOOK_UP_KEY -> Keys.lookUp(exchange);
             case CLOSE_KEY -> Keys.close(exchange);
-            default -> throw new IllegalStateException("not a ledger operation: " + request.getOperationCase());
+            default -> throw new IllegalStateException("not a ledger operation: " + operation);
         }
     }
 

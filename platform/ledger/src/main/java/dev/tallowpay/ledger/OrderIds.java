@@ -1,9 +1,8 @@
 package dev.tallowpay.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallowpay.domain.Digests;
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.rpc.wire.Span;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +20,12 @@ final class OrderIds {
     private static final int SERIAL_CHARS = 16;
     private static final int CHECK_CHARS = 4;
     private static final int SHOPPER_AT = SERIAL_CHARS + CHECK_CHARS + 1;
+    private static final Span DOT = Span.of(".");
 
     private OrderIds() {}
 
-    static String of(String shopper, String key, String merchant) {
-        return assemble(digest(SERIAL_CHARS, key.getBytes(UTF_8)), Party.SHOPPER.id(shopper), merchant);
+    static Span of(Span shopper, Span key, Span merchant) {
+        return assemble(digest(SERIAL_CHARS, key), Party.SHOPPER.id(shopper), merchant);
     }
 
     /** The subject of the shopper who paid; null if no order of this merchant can have the id. */
@@ -34,16 +34,15 @@ final class OrderIds {
             return null;
         }
         String shopperId = orderId.substring(SHOPPER_AT);
-        boolean genuine = orderId.equals(assemble(orderId.substring(0, SERIAL_CHARS), shopperId, merchant));
-        return genuine ? Party.SHOPPER.subject(shopperId) : null;
+        Span genuine = assemble(Span.of(orderId.substring(0, SERIAL_CHARS)), Span.of(shopperId), Span.of(merchant));
+        return genuine.text().equals(orderId) ? Party.SHOPPER.subject(shopperId) : null;
     }
 
-    private static String assemble(String serial, String shopperId, String merchant) {
-        String check = digest(CHECK_CHARS, serial.getBytes(UTF_8), shopperId.getBytes(UTF_8), merchant.getBytes(UTF_8));
-        return serial + check + "." + shopperId;
+    private static Span assemble(Span serial, Span shopperId, Span merchant) {
+        return Span.join(serial, digest(CHECK_CHARS, serial, shopperId, merchant), DOT, shopperId);
     }
 
-    private static String digest(int chars, byte[]... parts) {
-        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Digests.sha256(parts), chars / 4 * 3));
+    private static Span digest(int chars, Span... parts) {
+        return Span.of(Base64.getUrlEncoder().encode(Arrays.copyOf(Digests.sha256(parts), chars / 4 * 3)));
     }
 }

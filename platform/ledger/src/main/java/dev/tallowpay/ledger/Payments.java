@@ -5,7 +5,6 @@ import static dev.tallowpay.domain.Decline.Reason.ISSUE_LIMIT_REACHED;
 import static dev.tallowpay.domain.Decline.Reason.REFUND_EXCEEDS_PAYMENT;
 import static dev.tallowpay.domain.Decline.Reason.TOTAL_DIFFERS;
 
-import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Event;
@@ -15,28 +14,39 @@ import dev.tallowpay.domain.PricedCheckout;
 import dev.tallowpay.domain.Receipt;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Rejection;
-import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.Success;
 import dev.tallowpay.domain.TopUp;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Ops;
-import dev.tallowpay.store.api.Transfers;
-import java.util.function.BiConsumer;
 
 /**
  * The three writes that move money. Each is one transaction on its caller's shard. Even one that is
  * sure to be turned down goes there, because its key may already have a result.
  */
 final class Payments {
-    private static final ByteString TOO_POOR =
-            Branches.decline(INSUFFICIENT_FUNDS).getResult();
-    private static final ByteString AT_ISSUE_LIMIT =
-            Branches.decline(ISSUE_LIMIT_REACHED).getResult();
+    private static final Span TOO_POOR =
+            Span.of(Branches.decline(INSUFFICIENT_FUNDS).getResult().toByteArray());
+    private static final Span AT_ISSUE_LIMIT =
+            Span.of(Branches.decline(ISSUE_LIMIT_REACHED).getResult().toByteArray());
 
     /** What is refundable of an order whose credit has not arrived. */
     private static final long NOT_SETTLED = -1;
+
+    private record Paid(Span orderId, long total) implements Success {
+        @Override
+        public void writeTo(FieldWriter response, Span found) {
+            response.begin(Response.RECEIPT_FIELD_NUMBER)
+                    .span(Receipt.ORDER_ID_FIELD_NUMBER, orderId)
+                    .integer(Receipt.TOTAL_FIELD_NUMBER, total)
+                    .end();
+        }
+    }
 
     private final Accounts accounts;
 
@@ -45,36 +55,35 @@ final class Payments {
     }
 
     void checkout(Exchange exchange) {
-        Request request = exchange.request();
-        PricedCheckout checkout = request.getPricedCheckout();
-        String merchant = Party.MERCHANT.subject(checkout.getMerchant());
-        String orderId = OrderIds.of(request.getCaller(), request.getKey(), merchant);
-        long total = checkout.getExpectedTotal();
-        BiConsumer<Response.Builder, Decision> receipt = (response, _) ->
-                response.setReceipt(Receipt.newBuilder().setOrderId(orderId).setTotal(total));
+        RequestView request = exchange.view();
+        Span checkout = request.operation();
+        Span merchant = Party.MERCHANT.subject(FieldReader.spanOf(checkout, PricedCheckout.MERCHANT_FIELD_NUMBER));
+        Span orderId = OrderIds.of(request.caller(), request.key(), merchant);
+        long total = FieldReader.integerOf(checkout, PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER);
+        Success paid = new Paid(orderId, total);
 
-        if (checkout.hasRejection()) {
-            exchange.write(receipt, Branches.reject(checkout.getRejection()));
-        } else if (checkout.getTotal() != total) {
-            Decline differs = Decline.newBuilder()
-                    .setReason(TOTAL_DIFFERS)
-                    .setTotal(checkout.getTotal())
-                    .build();
-            exchange.write(receipt, Branches.decline(differs));
+        var price = new FieldReader(checkout);
+        if (!price.seek(PricedCheckout.TOTAL_FIELD_NUMBER)) {
+            exchange.write(
+                    paid, Branches.reject(exchange.request().getPricedCheckout().getRejection()));
+        } else if (price.integer() != total) {
+            exchange.write(
+                    paid,
+                    Branches.decline(Decline.newBuilder()
+                            .setReason(TOTAL_DIFFERS)
+                            .setTotal(price.integer())
+                            .build()));
         } else {
-            exchange.transfer(
-                    receipt,
-                    accounts.transfer(request.getCaller(), merchant, total, Event.Kind.ORDER, orderId)
-                            .setDeclined(TOO_POOR));
+            exchange.decide(paid, accounts.transfer(exchange, merchant, total, Event.Kind.ORDER, orderId, TOO_POOR));
         }
     }
 
     void refund(Exchange exchange) {
-        String merchant = exchange.request().getCaller();
+        String merchant = exchange.view().caller().text();
         Refund refund = exchange.request().getRefund();
         String orderId = refund.getOrderId();
         long amount = refund.getAmount();
-        BiConsumer<Response.Builder, Decision> refunded = (response, _) -> response.setRefunded(refund);
+        Success refunded = new Success.Echo(Response.REFUNDED_FIELD_NUMBER, exchange.view());
 
         String shopper = OrderIds.shopper(orderId, merchant);
         if (shopper == null) {
@@ -86,18 +95,17 @@ final class Payments {
                 refunded,
                 reject(Rejection.Reason.ORDER_NOT_SETTLED).addConditions(Ops.atMost(refundable, NOT_SETTLED)),
                 Branches.decline(REFUND_EXCEEDS_PAYMENT).addConditions(Ops.atMost(refundable, amount - 1)),
-                Transfers.asBranch(accounts.transfer(merchant, shopper, amount, Event.Kind.REFUND, orderId))
+                accounts.transferBranch(exchange, Span.of(shopper), amount, Event.Kind.REFUND, Span.of(orderId))
                         .addMutations(Ops.add(refundable, -amount)),
                 Branches.decline(INSUFFICIENT_FUNDS));
     }
 
     void topUp(Exchange exchange) {
         TopUp topUp = exchange.request().getTopUp();
-        String shopper = Party.SHOPPER.subject(topUp.getShopper());
-        exchange.transfer(
-                (response, _) -> response.setToppedUp(topUp),
-                accounts.transfer(exchange.request().getCaller(), shopper, topUp.getAmount(), Event.Kind.TOP_UP, "")
-                        .setDeclined(AT_ISSUE_LIMIT));
+        Span shopper = Span.of(Party.SHOPPER.subject(topUp.getShopper()));
+        exchange.decide(
+                new Success.Echo(Response.TOPPED_UP_FIELD_NUMBER, exchange.view()),
+                accounts.transfer(exchange, shopper, topUp.getAmount(), Event.Kind.TOP_UP, Span.EMPTY, AT_ISSUE_LIMIT));
     }
 
     /** What has not been refunded yet: all that the merchant was credited, until a refund makes a row of it. */

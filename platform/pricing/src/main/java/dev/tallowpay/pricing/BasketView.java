@@ -1,6 +1,7 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Basket;
+import dev.tallowpay.domain.CartLine;
 import dev.tallowpay.domain.Item;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
@@ -12,20 +13,7 @@ record BasketView(Span merchant, List<Line> lines) {
     /** Most baskets have no more. */
     private static final int USUAL_LINES = 4;
 
-    record Line(Span sku, long quantity) {
-        private static Line of(Span item) {
-            Span sku = Span.EMPTY;
-            long quantity = 0;
-            for (var field = new FieldReader(item); field.next(); ) {
-                switch (field.number()) {
-                    case Item.SKU_FIELD_NUMBER -> sku = field.span();
-                    case Item.QUANTITY_FIELD_NUMBER -> quantity = field.integer();
-                    default -> {}
-                }
-            }
-            return new Line(sku, quantity);
-        }
-    }
+    record Line(Span sku, long quantity) {}
 
     static BasketView of(Span basket) {
         Span merchant = Span.EMPTY;
@@ -33,11 +21,26 @@ record BasketView(Span merchant, List<Line> lines) {
         for (var field = new FieldReader(basket); field.next(); ) {
             switch (field.number()) {
                 case Basket.MERCHANT_FIELD_NUMBER -> merchant = field.span();
-                case Basket.ITEMS_FIELD_NUMBER -> lines.add(Line.of(field.span()));
+                case Basket.ITEMS_FIELD_NUMBER -> lines.add(line(field.span()));
                 default -> {}
             }
         }
         return new BasketView(merchant, lines);
+    }
+
+    private static Line line(Span item) {
+        return new Line(
+                FieldReader.spanOf(item, Item.SKU_FIELD_NUMBER),
+                FieldReader.integerOf(item, Item.QUANTITY_FIELD_NUMBER));
+    }
+
+    /** The basket of one {@link CartLine}. */
+    static BasketView ofCartLine(Span line) {
+        return new BasketView(
+                FieldReader.spanOf(line, CartLine.MERCHANT_FIELD_NUMBER),
+                List.of(new Line(
+                        FieldReader.spanOf(line, CartLine.SKU_FIELD_NUMBER),
+                        FieldReader.integerOf(line, CartLine.QUANTITY_FIELD_NUMBER))));
     }
 
     /** The name of a line's {@link Product}. */

@@ -1,17 +1,16 @@
 package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Checkout;
+import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.PricedCheckout;
 import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.QuoteLine;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
-import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
-import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
@@ -26,7 +25,6 @@ final class Baskets {
     private static final Rejection TOO_LARGE =
             Rejection.newBuilder().setReason(Rejection.Reason.TOTAL_TOO_LARGE).build();
 
-    private final FieldWriter writer = new FieldWriter();
     private final Catalog catalog;
     private final Service ledger;
 
@@ -35,75 +33,59 @@ final class Baskets {
         this.ledger = ledger;
     }
 
-    void quote(RequestView request, Consumer<Reply> done) {
-        BasketView basket = BasketView.of(request.operation());
-        catalog.lookUp(
-                basket,
-                lookup -> done.accept(
-                        switch (lookup) {
-                            case Lookup.Prices prices -> quoted(basket, prices);
-                            case Lookup.Unknown unknown -> rejected(unknown.rejection());
-                            case Lookup.Failed failed -> new Reply.Refused(failed.cause());
-                        }));
+    void quote(Exchange exchange) {
+        BasketView basket = BasketView.of(exchange.view().operation());
+        catalog.lookUp(basket, new UnpricedQuote(exchange, basket));
     }
 
-    void checkout(Call call, RequestView request, Consumer<Reply> done) {
-        Span basket = Span.EMPTY;
-        long expectedTotal = 0;
-        for (var field = new FieldReader(request.operation()); field.next(); ) {
-            switch (field.number()) {
-                case Checkout.BASKET_FIELD_NUMBER -> basket = field.span();
-                case Checkout.EXPECTED_TOTAL_FIELD_NUMBER -> expectedTotal = field.integer();
-                default -> {}
-            }
-        }
-        var checkout = new UnpricedCheckout(call, request, BasketView.of(basket), expectedTotal, done);
-        catalog.lookUp(checkout.basket, checkout);
+    void checkout(Exchange exchange) {
+        Span checkout = exchange.view().operation();
+        BasketView basket = BasketView.of(FieldReader.spanOf(checkout, Checkout.BASKET_FIELD_NUMBER));
+        long expectedTotal = FieldReader.integerOf(checkout, Checkout.EXPECTED_TOTAL_FIELD_NUMBER);
+        catalog.lookUp(basket, new UnpricedCheckout(this, exchange, basket, expectedTotal));
     }
 
-    private Reply quoted(BasketView basket, Lookup.Prices prices) {
-        long total = basket.total(prices);
-        if (total > Limits.MAX_AMOUNT) {
-            return rejected(TOO_LARGE);
-        }
-        writer.begin(Response.QUOTE_FIELD_NUMBER).integer(Quote.TOTAL_FIELD_NUMBER, total);
-        for (int i = 0; i < basket.lines().size(); i++) {
-            BasketView.Line line = basket.lines().get(i);
-            writer.begin(Quote.LINES_FIELD_NUMBER)
-                    .span(QuoteLine.SKU_FIELD_NUMBER, line.sku())
-                    .integer(QuoteLine.QUANTITY_FIELD_NUMBER, line.quantity())
-                    .integer(QuoteLine.PRICE_FIELD_NUMBER, prices.each()[i])
-                    .end();
-        }
-        return new Reply.Answer(writer.end().finish());
-    }
-
-    private static Reply rejected(Rejection rejection) {
-        return Reply.Answer.of(Response.newBuilder().setRejection(rejection).build());
-    }
-
-    /** Goes on to the ledger when it is given its prices. */
-    private final class UnpricedCheckout implements Consumer<Lookup> {
-        private final Call call;
-        private final RequestView request;
-        private final BasketView basket;
-        private final long expectedTotal;
-        private final Consumer<Reply> done;
-
-        UnpricedCheckout(Call call, RequestView request, BasketView basket, long expectedTotal, Consumer<Reply> done) {
-            this.call = call;
-            this.request = request;
-            this.basket = basket;
-            this.expectedTotal = expectedTotal;
-            this.done = done;
-        }
-
+    /** Is answered when it is given its prices. */
+    private record UnpricedQuote(Exchange exchange, BasketView basket) implements Consumer<Lookup> {
         @Override
         public void accept(Lookup lookup) {
             switch (lookup) {
                 case Lookup.Prices prices -> priced(prices);
-                case Lookup.Unknown unknown -> forward(call.context(), withRejection(unknown.rejection()));
-                case Lookup.Failed failed -> done.accept(new Reply.Refused(failed.cause()));
+                case Lookup.Unknown unknown ->
+                    exchange.answer(Response.newBuilder().setRejection(unknown.rejection()));
+                case Lookup.Failed failed -> exchange.refuse(failed.cause());
+            }
+        }
+
+        private void priced(Lookup.Prices prices) {
+            long total = basket.total(prices);
+            if (total > Limits.MAX_AMOUNT) {
+                exchange.answer(Response.newBuilder().setRejection(TOO_LARGE));
+                return;
+            }
+            FieldWriter quote =
+                    exchange.writer().begin(Response.QUOTE_FIELD_NUMBER).integer(Quote.TOTAL_FIELD_NUMBER, total);
+            for (int i = 0; i < basket.lines().size(); i++) {
+                BasketView.Line line = basket.lines().get(i);
+                quote.begin(Quote.LINES_FIELD_NUMBER)
+                        .span(QuoteLine.SKU_FIELD_NUMBER, line.sku())
+                        .integer(QuoteLine.QUANTITY_FIELD_NUMBER, line.quantity())
+                        .integer(QuoteLine.PRICE_FIELD_NUMBER, prices.each()[i])
+                        .end();
+            }
+            exchange.answer(quote.end());
+        }
+    }
+
+    /** Goes on to the ledger when it is given its prices. */
+    private record UnpricedCheckout(Baskets baskets, Exchange exchange, BasketView basket, long expectedTotal)
+            implements Consumer<Lookup> {
+        @Override
+        public void accept(Lookup lookup) {
+            switch (lookup) {
+                case Lookup.Prices prices -> priced(prices);
+                case Lookup.Unknown unknown -> forward(exchange.call().context(), withRejection(unknown.rejection()));
+                case Lookup.Failed failed -> exchange.refuse(failed.cause());
             }
         }
 
@@ -111,10 +93,10 @@ final class Baskets {
             long total = basket.total(prices);
             if (total != expectedTotal && !prices.afresh()) {
                 // A mismatch settles the key for good, and the caller may know a newer price than we do.
-                catalog.readAfresh(basket, this);
+                baskets.catalog.readAfresh(basket, this);
                 return;
             }
-            CallContext context = call.context();
+            CallContext context = exchange.call().context();
             forward(
                     context.withDeadline(context.deadline().earlierOf(prices.useBy())),
                     total > Limits.MAX_AMOUNT
@@ -127,14 +109,16 @@ final class Baskets {
         }
 
         private FieldWriter begin() {
-            return request.writeEnvelope(writer)
+            return exchange.view()
+                    .writeEnvelope(exchange.writer())
                     .begin(Request.PRICED_CHECKOUT_FIELD_NUMBER)
                     .span(PricedCheckout.MERCHANT_FIELD_NUMBER, basket.merchant())
                     .integer(PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER, expectedTotal);
         }
 
         private void forward(CallContext context, FieldWriter priced) {
-            ledger.call(new Call(context, call.shard(), priced.end().finish()), done);
+            baskets.ledger.call(
+                    new Call(context, exchange.call().shard(), priced.end().finish()), exchange.done());
         }
     }
 }

@@ -7,17 +7,17 @@ import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.Success;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
-import java.util.List;
-import java.util.function.BiConsumer;
 
 /** A cart is one row for each line, on its shopper's shard. The row's number is the quantity. */
 final class Carts {
@@ -31,26 +31,25 @@ final class Carts {
     }
 
     void add(Exchange exchange) {
-        CartLine line = exchange.request().getAddToCart();
-        BiConsumer<Response.Builder, Decision> added = (response, _) -> response.setAddedToCart(line);
-        var basket = new BasketView(
-                Span.of(line.getMerchant()), List.of(new BasketView.Line(Span.of(line.getSku()), line.getQuantity())));
+        BasketView basket = BasketView.ofCartLine(exchange.view().operation());
+        long added = basket.lines().getFirst().quantity();
+        Success echo = new Success.Echo(Response.ADDED_TO_CART_FIELD_NUMBER, exchange.view());
         catalog.lookUp(basket, lookup -> {
             switch (lookup) {
                 case Lookup.Failed failed -> exchange.refuse(failed.cause());
-                case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));
+                case Lookup.Unknown unknown -> exchange.write(echo, Branches.reject(unknown.rejection()));
                 case Lookup.Prices _ -> {
-                    Counter quantity = Ops.row(row(line));
-                    Mutation add = Ops.add(quantity, line.getQuantity());
+                    Counter quantity = Ops.row(row(basket));
+                    Mutation add = Ops.add(quantity, added);
                     exchange.write(
-                            added,
+                            echo,
                             Branch.newBuilder()
                                     .addConditions(Ops.missing(quantity.getRow()))
                                     .addConditions(Ops.fewerRows(PREFIX, Limits.MAX_LINES))
                                     .addMutations(add),
                             Branch.newBuilder()
                                     .addConditions(Ops.exists(quantity.getRow()))
-                                    .addConditions(Ops.atMost(quantity, Limits.MAX_QUANTITY - line.getQuantity()))
+                                    .addConditions(Ops.atMost(quantity, Limits.MAX_QUANTITY - added))
                                     .addMutations(add),
                             Branches.decline(Decline.Reason.CART_FULL));
                 }
@@ -61,30 +60,33 @@ final class Carts {
     /** The store keeps what was left under the key, so a replay shows the same cart. */
     static void remove(Exchange exchange) {
         exchange.write(
-                (response, decision) -> response.setCart(cart(decision.getFound(0))),
+                Carts::writeCart,
                 Branch.newBuilder()
                         .addMutations(Mutation.newBuilder()
-                                .setDelete(row(exchange.request().getRemoveFromCart())))
+                                .setDelete(row(
+                                        BasketView.ofCartLine(exchange.view().operation()))))
                         .addReads(ALL_LINES));
     }
 
     static void read(Exchange exchange) {
-        exchange.read(ALL_LINES, found -> Response.newBuilder().setCart(cart(found)));
+        exchange.read(ALL_LINES, found -> exchange.answer(writeCart(exchange.writer(), found)));
     }
 
-    private static String row(CartLine line) {
-        return PREFIX + Product.name(line.getMerchant(), line.getSku());
+    private static String row(BasketView line) {
+        return PREFIX + line.product(0).text();
     }
 
-    private static Cart.Builder cart(Found found) {
-        Cart.Builder cart = Cart.newBuilder();
-        for (Row row : found.getRowsList()) {
-            String product = row.getName().substring(PREFIX.length());
-            cart.addLines(CartLine.newBuilder()
-                    .setMerchant(Product.merchant(product))
-                    .setSku(Product.sku(product))
-                    .setQuantity(row.getNumber()));
+    private static FieldWriter writeCart(FieldWriter response, Span found) {
+        response.begin(Response.CART_FIELD_NUMBER);
+        for (var rows = new FieldReader(found); rows.seek(Found.ROWS_FIELD_NUMBER); ) {
+            Span product =
+                    FieldReader.spanOf(rows.span(), Row.NAME_FIELD_NUMBER).skip(PREFIX.length());
+            response.begin(Cart.LINES_FIELD_NUMBER)
+                    .span(CartLine.MERCHANT_FIELD_NUMBER, Product.merchant(product))
+                    .span(CartLine.SKU_FIELD_NUMBER, Product.sku(product))
+                    .integer(CartLine.QUANTITY_FIELD_NUMBER, FieldReader.sint64Of(rows.span(), Row.NUMBER_FIELD_NUMBER))
+                    .end();
         }
-        return cart;
+        return response.end();
     }
 }

@@ -4,10 +4,13 @@ import dev.tallowpay.domain.Background;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.SetPrice;
+import dev.tallowpay.domain.Success;
 import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Placement;
@@ -64,17 +67,17 @@ final class Catalog {
 
     /** The shelf is on the merchant's own shard, so the price is there in the same atomic step as the key. */
     void setPrice(Exchange exchange) {
-        String merchant = Party.MERCHANT.id(exchange.request().getCaller());
+        String merchant = Party.MERCHANT.id(exchange.view().caller().text());
         SetPrice change = exchange.request().getSetPrice();
         Mutation.Put.Builder put = Mutation.Put.newBuilder()
                 .setRow(Product.name(merchant, change.getSku()))
                 .setNumber(change.getPrice())
                 .setPublish(true);
         Send.Builder toShelf = Send.newBuilder()
-                .setOwner(shelf(merchant).owner())
+                .setOwner(shelf(Span.of(merchant)).owner())
                 .addMutations(Mutation.newBuilder().setPut(put));
         exchange.write(
-                (response, _) -> response.setPriceSet(change),
+                new Success.Echo(Response.PRICE_SET_FIELD_NUMBER, exchange.view()),
                 Branch.newBuilder().addSends(toShelf));
     }
 
@@ -83,7 +86,7 @@ final class Catalog {
      * will do. A product is called unknown only by a read made after this call.
      */
     void lookUp(BasketView basket, Consumer<Lookup> done) {
-        Shelf shelf = shelf(basket.merchant().text());
+        Shelf shelf = shelf(basket.merchant());
         shelf.feed().wanted();
         Lookup.Prices copied = shelf.copy().find(basket);
         if (copied != null && (shelf.copy().current() || shelf.feed().struggling())) {
@@ -100,7 +103,7 @@ final class Catalog {
 
     /** From a read made after this call. */
     void readAfresh(BasketView basket, Consumer<Lookup> done) {
-        shelf(basket.merchant().text()).readThrough().read(basket.products(), done);
+        shelf(basket.merchant()).readThrough().read(basket.products(), done);
     }
 
     /** Only a complete copy is lent. One that is not is completed now, since others wait for it. */
@@ -135,8 +138,9 @@ final class Catalog {
         shelves.forEach(shelf -> shelf.feed().pollIfDue());
     }
 
-    private Shelf shelf(String merchant) {
-        return shelves.get(placement.shardOf(Party.MERCHANT.subject(merchant)));
+    private Shelf shelf(Span merchant) {
+        return shelves.get(placement.shardOfSlot(
+                Placement.slotOf(Party.MERCHANT.subject(merchant).toByteArray())));
     }
 
     /** The first of catalog:0, catalog:1, ... that lives on the shard. Part of the on-disk format. */

@@ -4,24 +4,24 @@ import dev.tallowpay.rpc.wire.Span;
 
 /** A product's name in the store: its merchant's id, a zero byte, which no id contains, and its SKU. */
 final class Product {
-    private static final char SEPARATOR = '\0';
-    private static final Span SEPARATOR_IN_UTF8 = Span.of(String.valueOf(SEPARATOR));
+    private static final byte SEPARATOR = 0;
+    private static final Span BETWEEN = Span.of(new byte[] {SEPARATOR});
 
     private Product() {}
 
-    static String name(String merchant, String sku) {
-        return merchant + SEPARATOR + sku;
-    }
-
     static Span name(Span merchant, Span sku) {
-        return Span.join(merchant, SEPARATOR_IN_UTF8, sku);
+        return Span.join(merchant, BETWEEN, sku);
     }
 
-    static String merchant(String name) {
-        return name.substring(0, name.indexOf(SEPARATOR));
+    static String name(String merchant, String sku) {
+        return name(Span.of(merchant), Span.of(sku)).text();
     }
 
-    static String sku(String name) {
-        return name.substring(name.indexOf(SEPARATOR) + 1);
+    static Span merchant(Span name) {
+        return name.first(name.indexOf(SEPARATOR));
+    }
+
+    static Span sku(Span name) {
+        return name.skip(name.indexOf(SEPARATOR) + 1);
     }
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.pricing;
 import dev.tallowpay.domain.Background;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Ops;
@@ -153,7 +154,7 @@ final class ReadThrough {
         for (int i = 0; i < prices.length; i++) {
             Long price = found.get(products.get(i));
             if (price == null) {
-                return new Lookup.Unknown(Product.sku(products.get(i)));
+                return new Lookup.Unknown(Product.sku(Span.of(products.get(i))).text());
             }
             prices[i] = price;
         }

@@ -27,6 +27,32 @@ public final class FieldReader {
         end = at + message.length();
     }
 
+    /** The content of the first string, bytes or message field of this number; empty if there is none. */
+    public static Span spanOf(Span message, int number) {
+        var field = new FieldReader(message);
+        return field.seek(number) ? field.span() : Span.EMPTY;
+    }
+
+    /** The {@link #integer} of the first field of this number, or 0. */
+    public static long integerOf(Span message, int number) {
+        var field = new FieldReader(message);
+        return field.seek(number) ? field.value : 0;
+    }
+
+    public static long sint64Of(Span message, int number) {
+        return CodedInputStream.decodeZigZag64(integerOf(message, number));
+    }
+
+    /** Moves to the next field of this number, and returns false if there is none. */
+    public boolean seek(int wanted) {
+        while (next()) {
+            if (number() == wanted) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Moves to the next field, and returns false if there is none. */
     public boolean next() {
         if (at == end) {

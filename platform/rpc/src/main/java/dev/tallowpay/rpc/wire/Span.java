@@ -43,6 +43,31 @@ public record Span(byte[] array, int offset, int length) {
         return at + length;
     }
 
+    public boolean startsWith(Span prefix) {
+        return length >= prefix.length
+                && Arrays.equals(
+                        array,
+                        offset,
+                        offset + prefix.length,
+                        prefix.array,
+                        prefix.offset,
+                        prefix.offset + prefix.length);
+    }
+
+    /** The place of the first such byte, or -1. */
+    public int indexOf(byte wanted) {
+        for (int i = 0; i < length; i++) {
+            if (array[offset + i] == wanted) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    public Span first(int count) {
+        return new Span(array, offset, count);
+    }
+
     /** All but the first {@code count} bytes. */
     public Span skip(int count) {
         return new Span(array, offset + count, length - count);

@@ -1,0 +1,22 @@
+package dev.tallowpay.domain;
+
+import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
+
+/**
+ * Writes the result of an applied key into a {@link Response}. It also runs for replays, so it may use only the decision
+ * and what the fingerprint covers. In return the store need not keep results.
+ */
+@FunctionalInterface
+public interface Success {
+    /** {@code found} is what the branch's read found, if it had one. */
+    void writeTo(FieldWriter response, Span found);
+
+    /** A result that repeats the request's operation. */
+    record Echo(int responseField, RequestView request) implements Success {
+        @Override
+        public void writeTo(FieldWriter response, Span found) {
+            response.presentSpan(responseField, request.operation());
+        }
+    }
+}

@@ -26,7 +26,7 @@ final class Door implements Service {
         this.handler = handler;
         this.sidings = new Siding[Flow.values().length][node.roster().shards()];
         this.budgets = Arrays.stream(Flow.values())
-                .map(flow -> new InnerBudget(node.loop()))
+                .map(flow -> new InnerBudget(node.loop().roughClock()))
                 .toArray(InnerBudget[]::new);
         this.shed = Counters.register(
                 node.metrics(),

@@ -164,9 +164,9 @@ final class Archive implements AutoCloseable {
 
     /** Links the files into a checkpoint of the table. No flush may be under way. */
     void checkpoint(Path target) throws IOException {
-        journal.files().seal();
-        for (Path file : files()) {
-            Files.createLink(target.resolve(file.getFileName()), file);
+        journal.files().checkpoint(target);
+        for (String run : runsIn(durable)) {
+            Files.createLink(target.resolve(run), folder.resolve(run));
         }
         Folders.sync(target);
     }
@@ -179,11 +179,12 @@ final class Archive implements AutoCloseable {
     }
 
     private static List<String> namesIn(ArchiveRecord record) {
-        return Stream.of(
-                        record.getJournalFilesList(),
-                        record.getKeyRunsList(),
-                        record.getAccountRunsList(),
-                        record.getReferenceRunsList())
+        return Stream.concat(record.getJournalFilesList().stream(), runsIn(record).stream())
+                .toList();
+    }
+
+    private static List<String> runsIn(ArchiveRecord record) {
+        return Stream.of(record.getKeyRunsList(), record.getAccountRunsList(), record.getReferenceRunsList())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -14,13 +15,16 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * The journal on disk, as files named by their first position. Only the last one grows, and not after a restart or a
- * checkpoint, so a file that has a second link never changes.
+ * The journal on disk, as files named by their first position. Only the last one grows, and not after a restart, nor
+ * once it has a second link.
  */
 final class JournalFiles implements AutoCloseable {
     static final String SUFFIX = ".journal";
 
     private static final long FILE_BYTES = 128L << 20;
+
+    /** A shorter last file is copied into a checkpoint, or frequent backups would leave a trail of small files. */
+    private static final long COPIED_BYTES = 2L << 20;
 
     private final Path folder;
     private final List<String> names;
@@ -62,8 +66,21 @@ final class JournalFiles implements AutoCloseable {
         return names;
     }
 
-    void seal() {
-        lastIsSealed = true;
+    /** No flush may be under way. */
+    void checkpoint(Path target) throws IOException {
+        for (String name : names) {
+            Path file = folder.resolve(name);
+            boolean grows = !lastIsSealed && name.equals(names.getLast());
+            if (grows && Files.size(file) < COPIED_BYTES) {
+                try (SyncedOutput copy = new SyncedOutput(target.resolve(name), 0)) {
+                    copy.write(ByteBuffer.wrap(Files.readAllBytes(file)));
+                    copy.sync();
+                }
+            } else {
+                lastIsSealed |= grows;
+                Files.createLink(target.resolve(name), file);
+            }
+        }
     }
 
     Archive.Write append(Pages bytes, long position) {

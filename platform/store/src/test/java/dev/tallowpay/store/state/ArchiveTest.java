@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -55,6 +57,27 @@ class ArchiveTest {
             replica.state().restore(root.resolve("checkpoint"), () -> false);
             assertThat(replica.state().appliedIndex()).isEqualTo(400);
             assertHoldsAll(replica);
+        }
+    }
+
+    @Test
+    void checkpointsNeverChangeAndLeaveFewFiles() throws IOException {
+        Map<Path, Long> sizes = new HashMap<>();
+        try (Replica replica = open("live")) {
+            for (int i = 0; i < 20; i++) {
+                pay(replica, 30);
+                replica.state()
+                        .checkpoint(
+                                Files.createDirectory(root.resolve("copy" + i)).resolve("db"));
+                files("copy" + i, JournalFiles.SUFFIX)
+                        .forEach(file -> sizes.put(file, file.toFile().length()));
+            }
+        }
+
+        assertThat(files("live", JournalFiles.SUFFIX)).hasSize(2);
+        assertThat(sizes).allSatisfy((file, size) -> assertThat(file).hasSize(size));
+        try (Replica copy = open("copy3")) {
+            assertHoldsAll(copy);
         }
     }
 

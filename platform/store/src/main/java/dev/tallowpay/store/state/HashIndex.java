@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class HashIndex implements AutoCloseable {
     private static final int RUNS_PER_TIER = 4;
 
+    /** Such an index does not grow with the history, so merging it often is cheap; and each run costs a search one read. */
+    private static final int NEWEST_ONLY_RUNS_PER_TIER = 2;
+
     private final Path folder;
     private final String name;
     private final boolean newestOnly;
@@ -102,7 +105,8 @@ final class HashIndex implements AutoCloseable {
         List<SortedRun> sizes = runs.stream()
                 .map(run -> new SortedRun(0, List.of(run.name()), run.bytes()))
                 .toList();
-        for (List<SortedRun> due : SortedRun.dueAmong(sizes, RUNS_PER_TIER).reversed()) {
+        for (List<SortedRun> due : SortedRun.dueAmong(sizes, newestOnly ? NEWEST_ONLY_RUNS_PER_TIER : RUNS_PER_TIER)
+                .reversed()) {
             if (Merger.fits(due, Set.of(), folder.toFile().getUsableSpace())) {
                 int first = sizes.indexOf(due.getFirst());
                 return List.copyOf(runs.subList(first, first + due.size()));

@@ -3,7 +3,6 @@ package dev.tallowpay.gateway.http;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.gateway.http.Inbound.Defect;
 import dev.tallowpay.gateway.http2.FrameReader;
 import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
@@ -11,7 +10,6 @@ import dev.tallowpay.overload.RetryPlan;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -20,16 +18,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The server's side of HTTP/2 (RFC 9113), straight from frames to requests. */
+/** The server's side of HTTP/2 (RFC 9113), as far as it concerns the whole connection. Streams are {@link Http2Requests}'. */
 final class Http2Session extends ChannelInboundHandlerAdapter implements Session, FrameReader.Listener {
     /**
      * Wide enough that a caller's bodies wait in our socket, where we know their age, and not in the caller. A stream's
      * own window starts out larger than any body that we take, and is never widened.
      */
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
-
-    /** However short its fields, a request may keep its whole header block, and 8/5 of that in decoded text. */
-    private static final int KEPT_PER_BLOCK_BYTE = 3;
 
     private static final long CLOSE_PING = 0;
     private static final long WATCH_PING = -1;
@@ -38,20 +33,14 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private final Http2Input input;
     private final HeaderDecoder headers = new HeaderDecoder();
     private final LinkWatch link;
-    private final Http2Streams streams = new Http2Streams();
     private @Nullable ChannelHandlerContext context;
-    private @Nullable Http2Output output;
-    private Http2Output.@Nullable Stock dismissed;
+    private @Nullable Http2Requests requests;
     private int lastStreamId;
-
-    /** The highest stream that we ended while its caller may still have been sending. */
-    private int lastCutShort;
 
     private int windowUsedBytes;
     private boolean closeAnnounced;
     private boolean closing;
     private boolean failed;
-    private boolean decoding;
     private long backlogPing;
     private long backlogPingAt;
 
@@ -69,7 +58,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void handlerAdded(ChannelHandlerContext added) {
         context = added;
-        output = new Http2Output(connection, added, this::onAnswerSent);
+        requests = new Http2Requests(connection, added, input);
         Http2Settings ours = new Http2Settings()
                 .maxConcurrentStreams(connection.all().limits().streams())
                 .maxHeaderListSize(FrameReader.MAX_HEADER_BLOCK_BYTES);
@@ -81,9 +70,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     void serveUpgradeRequest(Http2Settings settings, Inbound request) {
         apply(settings);
         lastStreamId = Http2CodecUtil.HTTP_UPGRADE_STREAM_ID;
-        Http2Stream stream = open(lastStreamId);
-        stream.requestEnded = true;
-        serve(stream, request);
+        requests().serveWhole(lastStreamId, request);
     }
 
     /**
@@ -114,10 +101,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             input.discard();
         } else if (!connection.reading()) {
             try {
-                decoding = true;
+                requests().setDecoding(true);
                 input.decode(this);
-                decoding = false;
-                dismissed = null;
+                requests().setDecoding(false);
                 output().sendWhatNowFits();
                 connection.giveWay();
             } catch (Http2Exception broken) {
@@ -132,7 +118,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
         input.discard();
-        streams.snapshot().forEach(this::close);
+        requests().closeAll();
     }
 
     @Override
@@ -142,73 +128,21 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         }
         if (id <= lastStreamId) {
             headers.skip(block);
-            onTrailers(id, last);
+            requests().onTrailers(id, last, id == lastStreamId);
             return;
         }
         lastStreamId = id;
         link.onRequest();
-        // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
-        int busy = Math.max(connection.inProgress(), streams.size());
         if (input.cancels(id)) {
             headers.skip(block);
         } else if (closing) {
             headers.skip(block);
-            lastCutShort = id;
+            requests().cutShort(id);
         } else {
             Http2Head head = new Http2Head(connection.age().arrivedAt());
             headers.decode(block, head);
-            Inbound request = head.finish();
-            if (connection.abandonsRequest() && !connection.spares(request)) {
-                // Not REFUSED_STREAM, which would invite every client library to send it again at once.
-                reset(id, Http2Error.CANCEL);
-            } else if (busy >= connection.all().limits().streams()) {
-                reset(id, Http2Error.REFUSED_STREAM);
-            } else if (dismissed == null || !output().repeat(dismissed, id, request)) {
-                begin(open(id), head, request, block.length, last);
-            } else {
-                lastCutShort = id;
-            }
+            requests().start(id, head, block.length, last);
         }
-    }
-
-    private Http2Stream open(int id) {
-        Http2Stream stream = new Http2Stream(id, connection, this);
-        streams.add(stream);
-        connection.requestBegan();
-        return stream;
-    }
-
-    private void begin(Http2Stream stream, Http2Head head, Inbound request, int blockBytes, boolean last) {
-        request.keepsAlive(KEPT_PER_BLOCK_BYTE * blockBytes);
-        stream.receiving = request;
-        stream.receivingSinceSweep = connection.all().sweep();
-        stream.declaredBodyBytes = head.declaredBodyBytes();
-        connection.hold(request.heldBytes());
-        if (head.expectsContinue() && !last && request.defect() == null) {
-            output().proceed(stream);
-        }
-        advance(stream, last);
-    }
-
-    private void onTrailers(int id, boolean last) throws Http2Exception {
-        Http2Stream stream = streams.get(id);
-        if (stream == null) {
-            if (!mayBeOnItsWay(id)) {
-                Http2Error error = id == lastStreamId ? Http2Error.STREAM_CLOSED : Http2Error.PROTOCOL_ERROR;
-                throw connectionError(error, "stream %d cannot be opened any more", id);
-            }
-        } else if (stream.requestEnded) {
-            reset(stream, Http2Error.STREAM_CLOSED);
-        } else if (last) {
-            advance(stream, true);
-        } else {
-            reset(stream, Http2Error.PROTOCOL_ERROR);
-        }
-    }
-
-    /** Whether the caller can have sent a frame on this closed stream in good faith. */
-    private boolean mayBeOnItsWay(int id) {
-        return id <= lastCutShort || input.cancels(id);
     }
 
     @Override
@@ -218,134 +152,35 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             Frames.windowUpdate(output().frames(), windowUsedBytes);
             windowUsedBytes = 0;
         }
-        Http2Stream stream = find(id);
-        if (stream == null) {
-            if (!mayBeOnItsWay(id)) {
-                reset(id, Http2Error.STREAM_CLOSED);
-            }
-        } else if (stream.requestEnded) {
-            reset(stream, Http2Error.STREAM_CLOSED);
-        } else {
-            Inbound request = stream.receiving;
-            if (request != null) {
-                int before = request.heldBytes();
-                request.addContent(data);
-                connection.hold(request.heldBytes() - before);
-            }
-            advance(stream, last);
-        }
-    }
-
-    /** Serves the request once it has ended, or is known to be no good. */
-    private void advance(Http2Stream stream, boolean last) {
-        stream.requestEnded = last;
-        Inbound request = stream.receiving;
-        if (request != null && (last || request.defect() != null)) {
-            stopReceiving(stream, request);
-            request.notReadyBefore(connection.age().arrivedAt());
-            if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
-                    && stream.declaredBodyBytes != request.body().length) {
-                request.spoil(Defect.MALFORMED);
-            }
-            serve(stream, request);
-        }
-    }
-
-    private void stopReceiving(Http2Stream stream, Inbound request) {
-        stream.receiving = null;
-        connection.hold(-request.heldBytes());
-    }
-
-    private void serve(Http2Stream stream, Inbound request) {
-        stream.headOnly = request.methodIs(HttpMethod.HEAD.name());
-        stream.serving = request.cancellation();
-        stream.malformed = request.defect() == Defect.MALFORMED;
-        connection.all().handler().handle(request, stream);
-    }
-
-    void respond(Http2Stream stream, Outbound answer) {
-        stream.serving = null;
-        connection.requestEnded();
-        if (!stream.closed) {
-            output().answer(stream, answer);
-            Dismissal dismissal = answer.dismissal();
-            if (dismissal != null && decoding) {
-                dismissed = output().stock(answer, dismissal);
-            }
-        }
-    }
-
-    private void onAnswerSent(Http2Stream stream) {
-        if (stream.malformed) {
-            // RFC 9113, 8.1.1, asks for the reset, and allows the answer that explains it.
-            reset(stream, Http2Error.PROTOCOL_ERROR);
-        } else if (stream.requestEnded) {
-            close(stream);
-        } else {
-            reset(stream, Http2Error.NO_ERROR);
-        }
-    }
-
-    private void reset(Http2Stream stream, Http2Error error) {
-        reset(stream.id, error);
-        close(stream);
-    }
-
-    private void reset(int id, Http2Error error) {
-        Frames.reset(output().frames(), id, error);
-        lastCutShort = Math.max(lastCutShort, id);
-    }
-
-    private void close(Http2Stream stream) {
-        stream.closed = true;
-        streams.remove(stream);
-        output().forget(stream);
-        Inbound unfinished = stream.receiving;
-        if (unfinished != null) {
-            stopReceiving(stream, unfinished);
-            connection.requestEnded();
-        }
-        cancel(stream);
-        if (closing) {
-            connection.flushSoon();
-        }
-    }
-
-    @Override
-    public void cancelRequests() {
-        streams.snapshot().forEach(this::cancel);
-    }
-
-    private void cancel(Http2Stream stream) {
-        if (stream.serving != null) {
-            connection.all().handler().cancel(stream.serving);
-        }
-    }
-
-    /** Null if the stream has been closed. */
-    private @Nullable Http2Stream find(int id) throws Http2Exception {
-        if (id > lastStreamId || id % 2 == 0) {
-            throw connectionError(Http2Error.PROTOCOL_ERROR, "stream %d has not been opened", id);
-        }
-        return streams.get(id);
+        checkOpened(id);
+        requests().onData(id, data, last);
     }
 
     @Override
     public void onReset(int id) throws Http2Exception {
         input.passedReset(id);
-        Http2Stream stream = find(id);
-        if (stream != null) {
-            close(stream);
+        checkOpened(id);
+        requests().onReset(id);
+    }
+
+    private void checkOpened(int id) throws Http2Exception {
+        if (id > lastStreamId || id % 2 == 0) {
+            throw connectionError(Http2Error.PROTOCOL_ERROR, "stream %d has not been opened", id);
         }
     }
 
     @Override
+    public void cancelRequests() {
+        requests().cancelAll();
+    }
+
+    @Override
     public void onWindowUpdate(int id, int bytes) throws Http2Exception {
-        Http2Stream stream = id == 0 ? null : find(id);
         if (id == 0) {
             output().widenConnection(bytes);
-        } else if (stream != null && !output().widen(stream, bytes)) {
-            reset(stream, Http2Error.FLOW_CONTROL_ERROR);
+        } else {
+            checkOpened(id);
+            requests().onWindowUpdate(id, bytes);
         }
     }
 
@@ -394,13 +229,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void abandonRequestsFrom(long sweep) {
-        for (Http2Stream stream : streams.snapshot()) {
-            Inbound slow = stream.receiving;
-            if (slow != null && stream.receivingSinceSweep <= sweep) {
-                slow.spoil(Defect.TOO_SLOW);
-                advance(stream, false);
-            }
-        }
+        requests().abandonFrom(sweep);
     }
 
     /** A first GOAWAY that rejects nothing. The reply to the PING shows that the caller has seen it. */
@@ -424,7 +253,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void beforeFlush() {
         output().write();
-        if (closing && streams.size() == 0) {
+        if (closing && requests().none()) {
             connection.closeWhenWritten(context());
         }
     }
@@ -434,7 +263,11 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private Http2Output output() {
-        return requireNonNull(output);
+        return requests().output;
+    }
+
+    private Http2Requests requests() {
+        return requireNonNull(requests);
     }
 
     private ChannelHandlerContext context() {

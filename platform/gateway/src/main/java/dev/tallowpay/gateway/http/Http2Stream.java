@@ -7,7 +7,7 @@ final class Http2Stream extends Responder {
     static final long ANY_LENGTH = -1;
 
     final int id;
-    private final Http2Session session;
+    private final Http2Requests requests;
 
     /** The request, while its body has not all come. */
     @Nullable
@@ -32,14 +32,14 @@ final class Http2Stream extends Responder {
     /** What the caller has added to this stream's window. */
     long grantedBytes;
 
-    Http2Stream(int id, Connection connection, Http2Session session) {
+    Http2Stream(int id, Connection connection, Http2Requests requests) {
         super(connection);
         this.id = id;
-        this.session = session;
+        this.requests = requests;
     }
 
     @Override
     void send(Outbound answer) {
-        session.respond(this, answer);
+        requests.respond(this, answer);
     }
 }

@@ -1,0 +1,244 @@
+package dev.tallowpay.gateway.http;
+
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+
+import dev.tallowpay.gateway.http.Inbound.Defect;
+import dev.tallowpay.gateway.http2.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import org.jspecify.annotations.Nullable;
+
+/** The life of one HTTP/2 connection's streams, from a request's headers to its answer or a reset. */
+final class Http2Requests {
+    /** However short its fields, a request may keep its whole header block, and 8/5 of that in decoded text. */
+    private static final int KEPT_PER_BLOCK_BYTE = 3;
+
+    final Http2Output output;
+    private final Connection connection;
+    private final Http2Input input;
+    private final Http2Streams streams = new Http2Streams();
+    private Http2Output.@Nullable Stock dismissed;
+    private boolean decoding;
+
+    /** The highest stream that we ended while its caller may still have been sending. */
+    private int lastCutShort;
+
+    Http2Requests(Connection connection, ChannelHandlerContext context, Http2Input input) {
+        this.connection = connection;
+        this.input = input;
+        this.output = new Http2Output(connection, context, this::onAnswerSent);
+    }
+
+    /** A {@link Dismissal} holds for the rest of one read. */
+    void setDecoding(boolean on) {
+        decoding = on;
+        dismissed = null;
+    }
+
+    boolean none() {
+        return streams.size() == 0;
+    }
+
+    void cutShort(int id) {
+        lastCutShort = Math.max(lastCutShort, id);
+    }
+
+    void closeAll() {
+        streams.snapshot().forEach(this::close);
+    }
+
+    /** A request's headers have come. */
+    void start(int id, Http2Head head, int blockBytes, boolean last) {
+        // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
+        int busy = Math.max(connection.inProgress(), streams.size());
+        Inbound request = head.finish();
+        if (connection.abandonsRequest() && !connection.spares(request)) {
+            // Not REFUSED_STREAM, which would invite every client library to send it again at once.
+            reset(id, Http2Error.CANCEL);
+        } else if (busy >= connection.all().limits().streams()) {
+            reset(id, Http2Error.REFUSED_STREAM);
+        } else if (dismissed == null || !output.repeat(dismissed, id, request)) {
+            begin(open(id), head, request, blockBytes, last);
+        } else {
+            cutShort(id);
+        }
+    }
+
+    void serveWhole(int id, Inbound request) {
+        Http2Stream stream = open(id);
+        stream.requestEnded = true;
+        serve(stream, request);
+    }
+
+    private Http2Stream open(int id) {
+        Http2Stream stream = new Http2Stream(id, connection, this);
+        streams.add(stream);
+        connection.requestBegan();
+        return stream;
+    }
+
+    private void begin(Http2Stream stream, Http2Head head, Inbound request, int blockBytes, boolean last) {
+        request.keepsAlive(KEPT_PER_BLOCK_BYTE * blockBytes);
+        stream.receiving = request;
+        stream.receivingSinceSweep = connection.all().sweep();
+        stream.declaredBodyBytes = head.declaredBodyBytes();
+        connection.hold(request.heldBytes());
+        if (head.expectsContinue() && !last && request.defect() == null) {
+            output.proceed(stream);
+        }
+        advance(stream, last);
+    }
+
+    void onTrailers(int id, boolean last, boolean newest) throws Http2Exception {
+        Http2Stream stream = streams.get(id);
+        if (stream == null) {
+            if (!mayBeOnItsWay(id)) {
+                Http2Error error = newest ? Http2Error.STREAM_CLOSED : Http2Error.PROTOCOL_ERROR;
+                throw connectionError(error, "stream %d cannot be opened any more", id);
+            }
+        } else if (stream.requestEnded) {
+            reset(stream, Http2Error.STREAM_CLOSED);
+        } else if (last) {
+            advance(stream, true);
+        } else {
+            reset(stream, Http2Error.PROTOCOL_ERROR);
+        }
+    }
+
+    /** Whether the caller can have sent a frame on this closed stream in good faith. */
+    private boolean mayBeOnItsWay(int id) {
+        return id <= lastCutShort || input.cancels(id);
+    }
+
+    void onData(int id, ByteBuf data, boolean last) {
+        Http2Stream stream = streams.get(id);
+        if (stream == null) {
+            if (!mayBeOnItsWay(id)) {
+                reset(id, Http2Error.STREAM_CLOSED);
+            }
+        } else if (stream.requestEnded) {
+            reset(stream, Http2Error.STREAM_CLOSED);
+        } else {
+            Inbound request = stream.receiving;
+            if (request != null) {
+                int before = request.heldBytes();
+                request.addContent(data);
+                connection.hold(request.heldBytes() - before);
+            }
+            advance(stream, last);
+        }
+    }
+
+    void onReset(int id) {
+        Http2Stream stream = streams.get(id);
+        if (stream != null) {
+            close(stream);
+        }
+    }
+
+    void onWindowUpdate(int id, int bytes) {
+        Http2Stream stream = streams.get(id);
+        if (stream != null && !output.widen(stream, bytes)) {
+            reset(stream, Http2Error.FLOW_CONTROL_ERROR);
+        }
+    }
+
+    void abandonFrom(long sweep) {
+        for (Http2Stream stream : streams.snapshot()) {
+            Inbound slow = stream.receiving;
+            if (slow != null && stream.receivingSinceSweep <= sweep) {
+                slow.spoil(Defect.TOO_SLOW);
+                advance(stream, false);
+            }
+        }
+    }
+
+    /** Serves the request once it has ended, or is known to be no good. */
+    private void advance(Http2Stream stream, boolean last) {
+        stream.requestEnded = last;
+        Inbound request = stream.receiving;
+        if (request != null && (last || request.defect() != null)) {
+            stopReceiving(stream, request);
+            request.notReadyBefore(connection.age().arrivedAt());
+            if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
+                    && stream.declaredBodyBytes != request.body().length) {
+                request.spoil(Defect.MALFORMED);
+            }
+            serve(stream, request);
+        }
+    }
+
+    private void stopReceiving(Http2Stream stream, Inbound request) {
+        stream.receiving = null;
+        connection.hold(-request.heldBytes());
+    }
+
+    private void serve(Http2Stream stream, Inbound request) {
+        stream.headOnly = request.methodIs(HttpMethod.HEAD.name());
+        stream.serving = request.cancellation();
+        stream.malformed = request.defect() == Defect.MALFORMED;
+        connection.all().handler().handle(request, stream);
+    }
+
+    void respond(Http2Stream stream, Outbound answer) {
+        stream.serving = null;
+        connection.requestEnded();
+        if (!stream.closed) {
+            output.answer(stream, answer);
+            Dismissal dismissal = answer.dismissal();
+            if (dismissal != null && decoding) {
+                dismissed = output.stock(answer, dismissal);
+            }
+        }
+    }
+
+    private void onAnswerSent(Http2Stream stream) {
+        if (stream.malformed) {
+            // RFC 9113, 8.1.1, asks for the reset, and allows the answer that explains it.
+            reset(stream, Http2Error.PROTOCOL_ERROR);
+        } else if (stream.requestEnded) {
+            close(stream);
+        } else {
+            reset(stream, Http2Error.NO_ERROR);
+        }
+    }
+
+    private void reset(Http2Stream stream, Http2Error error) {
+        reset(stream.id, error);
+        close(stream);
+    }
+
+    private void reset(int id, Http2Error error) {
+        Frames.reset(output.frames(), id, error);
+        cutShort(id);
+    }
+
+    private void close(Http2Stream stream) {
+        stream.closed = true;
+        streams.remove(stream);
+        output.forget(stream);
+        Inbound unfinished = stream.receiving;
+        if (unfinished != null) {
+            stopReceiving(stream, unfinished);
+            connection.requestEnded();
+        }
+        cancel(stream);
+        if (none()) {
+            // A session that is closing waits for this.
+            connection.flushSoon();
+        }
+    }
+
+    void cancelAll() {
+        streams.snapshot().forEach(this::cancel);
+    }
+
+    private void cancel(Http2Stream stream) {
+        if (stream.serving != null) {
+            connection.all().handler().cancel(stream.serving);
+        }
+    }
+}

@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.history;
 
+import java.util.Arrays;
+import com.google.protobuf.WireFormat;
 import com.google.protobuf.CodedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,8 +45,36 @@ public final class HistoryWriter implements Closeable {
     }
 
     public void add(Request request) {
+        add(request, new byte[0]);
+    }
+
+    /** With further attempts, from {@link #withAttempt}. */
+    public void add(Request request, byte[] attempts) {
         Section section = request.getKind() == Kind.PRICE_CHANGE.ordinal() ? Section.PRICES : Section.REQUESTS;
-        add(section, Entry.newBuilder().setRequest(request));
+        CodedOutputStream out = Objects.requireNonNull(outputs.get(section)).coded();
+        int bytes = request.getSerializedSize() + attempts.length;
+        entries++;
+        try {
+            out.writeUInt32NoTag(CodedOutputStream.computeUInt32Size(Entry.REQUEST_FIELD_NUMBER, bytes) + bytes);
+            out.writeTag(Entry.REQUEST_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            out.writeUInt32NoTag(bytes);
+            request.writeTo(out);
+            out.writeRawBytes(attempts);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Puts an attempt after those given, as its request will store them. A caller who waits then holds one object for all. */
+    public static byte[] withAttempt(byte[] attempts, Attempt attempt) {
+        int bytes = CodedOutputStream.computeMessageSize(Request.ATTEMPTS_FIELD_NUMBER, attempt);
+        byte[] longer = Arrays.copyOf(attempts, attempts.length + bytes);
+        try {
+            CodedOutputStream.newInstance(longer, attempts.length, bytes).writeMessage(Request.ATTEMPTS_FIELD_NUMBER, attempt);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return longer;
     }
 
     public void add(Delay delay) {

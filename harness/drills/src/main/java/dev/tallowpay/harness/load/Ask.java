@@ -15,7 +15,7 @@ record Ask(Kind kind, int caller, String method, String path, String bodyStart, 
 
     /** The same purchase as a new request. */
     Ask anew() {
-        Request.Builder fresh = record.clone().clearAttempts();
+        Request.Builder fresh = record.clone();
         return new Ask(kind, caller, method, path, bodyStart, fresh);
     }
 }

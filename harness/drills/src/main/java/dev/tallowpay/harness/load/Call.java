@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.load;
 
+import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.history.Attempt;
@@ -18,6 +19,8 @@ final class Call extends Timers.Timer {
         REPLAY,
         CONFLICT
     }
+
+    private static final byte[] NO_ATTEMPTS = {};
 
     final Lane lane;
     final Spell spell;
@@ -38,6 +41,7 @@ final class Call extends Timers.Timer {
 
     private final Extra extra;
     private final Consumer<Call> whenDone;
+    private byte[] attempts = NO_ATTEMPTS;
     private boolean begun;
     private int departures;
 
@@ -89,7 +93,7 @@ final class Call extends Timers.Timer {
     }
 
     void answered(Send send, Attempt attempt, Answer received, Body body, long now) {
-        ask.record().addAttempts(attempt);
+        attempts = HistoryWriter.withAttempt(attempts, attempt);
         Outcome outcome = Outcome.of(ask.kind().write(), received.status(), received.outcome());
         if (outcome == Outcome.UNKNOWN) {
             doubt();
@@ -110,7 +114,7 @@ final class Call extends Timers.Timer {
 
     /** {@code cutAfterNanos} is how long the attempt had been under way when its connection closed; -1 if it timed out. */
     void unanswered(Send send, Attempt attempt, long cutAfterNanos, long now) {
-        ask.record().addAttempts(attempt);
+        attempts = HistoryWriter.withAttempt(attempts, attempt);
         if (ask.kind().write()) {
             doubt();
         }
@@ -154,7 +158,7 @@ final class Call extends Timers.Timer {
 
     private void release() {
         if (--loose == 0) {
-            lane.history.add(ask.record().build());
+            lane.history.add(ask.record().build(), attempts);
             lane.trail.follow(this);
             whenDone.accept(this);
             spell.ended(this);

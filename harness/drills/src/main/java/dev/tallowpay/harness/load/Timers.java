@@ -1,12 +1,14 @@
 package dev.tallowpay.harness.load;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * A timing wheel with millisecond slots. Nearly every timer is a timeout that is cancelled within a few
- * milliseconds, so setting and cancelling cost a few pointer writes and leave nothing behind.
+ * A timing wheel with millisecond slots. Nearly every timer is a timeout that is cancelled within a few milliseconds, but
+ * in an overload millions wait for seconds. So a slot is an array and no linked list: no timer touches another, and the
+ * collector need not follow a chain through them all.
  */
 final class Timers {
     private static final long SLOT_NANOS = 1_000_000;
@@ -16,33 +18,38 @@ final class Timers {
 
     /** Something that can wait for one moment at a time. */
     abstract static class Timer {
-        private Timer previous = this;
-        private Timer next = this;
+        private @Nullable Slot slot;
+        private int place;
         private long dueAt;
 
         abstract void fire();
 
         final void cancel() {
-            previous.next = next;
-            next.previous = previous;
-            previous = this;
-            next = this;
-        }
-
-        private void insertBefore(Timer head) {
-            previous = head.previous;
-            next = head;
-            previous.next = this;
-            head.previous = this;
+            if (slot != null) {
+                slot.timers[place] = null;
+                slot = null;
+            }
         }
     }
 
-    private final Timer[] slots = new Timer[SLOTS];
-    private final Timer firing = of(() -> {});
+    private static final class Slot {
+        @Nullable Timer[] timers = new Timer[16];
+        int size;
+
+        void add(Timer timer) {
+            if (size == timers.length) {
+                timers = Arrays.copyOf(timers, 2 * size);
+            }
+            timer.slot = this;
+            timer.place = size;
+            timers[size++] = timer;
+        }
+    }
+
+    private final @Nullable Slot[] slots = new Slot[SLOTS];
     private long currentSlot;
 
     Timers(long now) {
-        Arrays.setAll(slots, _ -> of(() -> {}));
         currentSlot = Math.floorDiv(now, SLOT_NANOS);
     }
 
@@ -59,46 +66,57 @@ final class Timers {
     void set(Timer timer, long dueAt) {
         timer.cancel();
         timer.dueAt = dueAt;
-        timer.insertBefore(head(Math.max(currentSlot, Math.floorDiv(dueAt, SLOT_NANOS))));
+        add(timer, index(Math.max(currentSlot, Math.floorDiv(dueAt, SLOT_NANOS))));
     }
 
     void advance(long now) {
         for (long last = Math.floorDiv(now, SLOT_NANOS); currentSlot < last; ) {
             // A timer that is set for the past while this slot fires must land in the next one.
-            fire(head(currentSlot++), now);
+            fire(index(currentSlot++), now);
         }
-        fire(head(currentSlot), now);
+        fire(index(currentSlot), now);
     }
 
     /** The timers of this kind that are set. Not to be called while timers fire. */
     <T extends Timer> List<T> waiting(Class<T> kind) {
         List<T> found = new ArrayList<>();
-        for (Timer head : slots) {
-            for (Timer timer = head.next; !timer.equals(head); timer = timer.next) {
-                if (kind.isInstance(timer)) {
-                    found.add(kind.cast(timer));
+        for (Slot slot : slots) {
+            for (int place = 0; slot != null && place < slot.size; place++) {
+                if (kind.isInstance(slot.timers[place])) {
+                    found.add(kind.cast(slot.timers[place]));
                 }
             }
         }
         return found;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A list ends where it comes back to its own head.
-    private void fire(Timer head, long now) {
-        firing.insertBefore(head);
-        head.cancel();
-        while (firing.next != firing) {
-            Timer timer = firing.next;
+    private void add(Timer timer, int index) {
+        Slot slot = slots[index];
+        if (slot == null) {
+            slot = new Slot();
+            slots[index] = slot;
+        }
+        slot.add(timer);
+    }
+
+    private void fire(int index, long now) {
+        Slot slot = slots[index];
+        slots[index] = null;
+        for (int place = 0; slot != null && place < slot.size; place++) {
+            Timer timer = slot.timers[place];
+            if (timer == null) {
+                continue;
+            }
             timer.cancel();
             if (timer.dueAt <= now) {
                 timer.fire();
             } else {
-                timer.insertBefore(head);
+                add(timer, index);
             }
         }
     }
 
-    private Timer head(long slot) {
-        return slots[(int) (slot & SLOTS - 1)];
+    private static int index(long slot) {
+        return (int) (slot & SLOTS - 1);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.load;
 
+import java.util.concurrent.FutureTask;
 import com.sun.management.ThreadMXBean;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.history.Part;
@@ -13,7 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
-/** What an attempt costs the generator, with nothing behind the gateway. Arguments: {@code pay} or {@code refuse}, and a rate. */
+/** What an attempt costs the generator, with nothing behind the gateway. Arguments: {@code pay}, {@code refuse} or {@code book}, and a rate. */
 public final class GeneratorBenchmark {
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration MEASURED = Duration.ofSeconds(4);
@@ -42,19 +43,22 @@ public final class GeneratorBenchmark {
         var workload = new Workload(1, MEASURED.plusMillis(300), new Market(50_000, 20, 0, 0, 0), List.of(stream));
         Path folder = Files.createTempDirectory("generator");
         var settings = new LoadGenerator.Settings(new Part(folder, 0), 1, HarnessClock.anchor(0), null, _ -> {});
-        try (CannedGateway gateway = arguments[0].equals("pay") ? paying() : refusing();
+        try (CannedGateway gateway = arguments[0].equals("pay") ? paying() : refusing(arguments[0].equals("book"));
                 var generator = LoadGenerator.open(
                         new Target(List.of(gateway.url()), new byte[32], 0, null, false), workload, settings)) {
             generator.reserveMemory();
-            Thread.ofPlatform().start(() -> report(arguments[0], generator));
-            generator.run(Instant.now().plus(WARM_UP), () -> false);
+            // The run would wait for the last booked caller.
+            Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                generator.run(Instant.now().plus(WARM_UP), () -> false);
+                return null;
+            }));
+            report(arguments[0], generator);
         } finally {
             Folders.delete(folder);
         }
     }
 
-    private static void report(String name, LoadGenerator generator) {
-        try {
+    private static void report(String name, LoadGenerator generator) throws InterruptedException {
             Thread.sleep(WARM_UP);
             Sample first = Sample.of(generator);
             Thread.sleep(MEASURED);
@@ -67,9 +71,6 @@ public final class GeneratorBenchmark {
                     (double) (last.loopNanos - first.loopNanos) / 1e3 / attempts,
                     (double) (last.allNanos - first.allNanos) / 1e3 / attempts,
                     (double) (last.bytes - first.bytes) / attempts);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
     }
 
     private static long sum(String threadName, LongUnaryOperator figure) {
@@ -92,7 +93,7 @@ public final class GeneratorBenchmark {
                 "k4294967296.1");
     }
 
-    private static CannedGateway refusing() throws IOException {
+    private static CannedGateway refusing(boolean booked) throws IOException {
         return new CannedGateway(
                 "{\"status\":429,\"code\":\"overloaded\",\"detail\":\"this attempt did nothing; send the same request after Retry-After\"}",
                 ":status",
@@ -102,6 +103,6 @@ public final class GeneratorBenchmark {
                 "retry-after",
                 "1",
                 "retry-after-ms",
-                "1000");
+                "20000", booked ? "retry-ticket" : "vary", "0123456789abcdef0123456789abcdef");
     }
 }

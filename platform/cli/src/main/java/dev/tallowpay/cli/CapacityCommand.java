@@ -45,21 +45,17 @@ final class CapacityCommand implements Callable<Integer> {
         if (holdSeconds < 1 || holdSeconds > 3_600) {
             throw new InputException("--hold must be from 1 to 3600 seconds");
         }
+        ScenarioReader.mix(mix); // A mistake in it should show before a cluster is made.
         Duration hold = Duration.ofSeconds(holdSeconds);
         if (several != null) {
             MachineOptions.refuseTopology(topology);
-            Measurement found =
-                    Capacity.record(several.machine(null), ScenarioReader.mix(mix), hold, out, System.err::println);
+            Measurement found = Capacity.record(several.machine(null), mix, hold, out, System.err::println);
             System.out.println(found.summary());
             System.out.println(MachineOptions.recordedIn(out));
             return found.held().held() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
         CapacityReport report = Capacity.measure(
-                Topology.load(requireNonNullElse(topology, "compact")),
-                ScenarioReader.mix(mix),
-                hold,
-                out,
-                System.err::println);
+                Topology.load(requireNonNullElse(topology, "compact")), mix, hold, out, System.err::println);
         System.out.println(report.summary());
         System.out.println("Report: " + out.resolve(Reports.JSON));
         return report.verdict().exitCode();

@@ -15,6 +15,7 @@ import dev.tallowpay.harness.load.Rate;
 import dev.tallowpay.harness.load.Stream;
 import dev.tallowpay.harness.load.Trial;
 import dev.tallowpay.harness.load.Workload;
+import dev.tallowpay.harness.scenario.ScenarioReader;
 import dev.tallowpay.policies.PolicyName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,10 +34,10 @@ public final class Capacity {
 
     /** Measures, audits the store, checks the history, and writes {@code report.json}. */
     public static CapacityReport measure(
-            Topology topology, Workload workload, Duration confirmation, Path out, Consumer<String> notes)
+            Topology topology, String mix, Duration confirmation, Path out, Consumer<String> notes)
             throws IOException, InterruptedException {
         Drill.clear(out);
-        Measurement found = search(Placing.alone(topology, out), workload, confirmation, true, notes);
+        Measurement found = search(Placing.alone(topology, out), mix, confirmation, true, notes);
         notes.accept("checking the history");
         CapacityReport report = report(found, Checker.check(List.of(out)));
         Json.write(out.resolve(Reports.JSON), report);
@@ -45,21 +46,21 @@ public final class Capacity {
 
     /** Plays this machine's part of a search on several, and records it without judging the history. */
     public static Measurement record(
-            DrillOptions.Machine machine, Workload workload, Duration confirmation, Path out, Consumer<String> notes)
+            DrillOptions.Machine machine, String mix, Duration confirmation, Path out, Consumer<String> notes)
             throws IOException, InterruptedException {
         Drill.clear(out);
-        Measurement found = search(Placing.among(machine, out), workload, confirmation, true, notes);
+        Measurement found = search(Placing.among(machine, out), mix, confirmation, true, notes);
         Json.write(out.resolve(Reports.JOINT_CAPACITY), found);
         return found;
     }
 
     /** A quicker measurement, on a cluster of its own, that leaves no record. */
-    static double estimate(Topology topology, Workload workload, Path out, Consumer<String> notes)
+    static double estimate(Topology topology, String mix, Path out, Consumer<String> notes)
             throws IOException, InterruptedException {
         notes.accept("measuring capacity first; --capacity skips this");
         Path scratch = Files.createTempDirectory(Files.createDirectories(out), "capacity");
         try {
-            Trial best = search(Placing.alone(topology, scratch), workload, QUICK_CONFIRMATION, false, notes)
+            Trial best = search(Placing.alone(topology, scratch), mix, QUICK_CONFIRMATION, false, notes)
                     .held();
             if (!best.held()) {
                 throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
@@ -72,14 +73,15 @@ public final class Capacity {
     }
 
     private static Measurement search(
-            Placing placing, Workload workload, Duration confirmation, boolean audited, Consumer<String> notes)
+            Placing placing, String mix, Duration confirmation, boolean audited, Consumer<String> notes)
             throws IOException, InterruptedException {
-        CoreSplit cores = placing.coreSplit();
+        // A scenario's load is a share of the capacity of the cores that its nodes will have.
+        CoreSplit cores = placing.coreSplit(ScenarioReader.overloads(mix));
         try (Stage stage = new Stage(placing.cluster(), placing.part(), PolicyName.COORDINATED, List.of(), cores)) {
             stage.up(notes);
             try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, notes);
                     LoadGenerator generator = placing.sendsLoad()
-                            ? stage.generator(smooth(workload), placing.loadParts(), notes)
+                            ? stage.generator(smooth(ScenarioReader.mix(mix)), placing.loadParts(), notes)
                             : null) {
                 others.preload(generator);
                 Resources resources = new Resources(stage.fleet(), System.nanoTime());

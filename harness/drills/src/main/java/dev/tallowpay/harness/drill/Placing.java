@@ -59,8 +59,8 @@ record Placing(Cluster cluster, Part part, int loadParts, boolean shared) {
     }
 
     /** Among several machines, the generator gets cores of its own by getting hosts of its own. */
-    CoreSplit coreSplit() throws IOException {
-        return shared ? CoreSplit.NONE : CoreSplit.ofThisProcess();
+    CoreSplit coreSplit(boolean overload) throws IOException {
+        return shared ? CoreSplit.NONE : CoreSplit.ofThisProcess(overload);
     }
 
     boolean sendsLoad() {

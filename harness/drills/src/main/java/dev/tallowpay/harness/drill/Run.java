@@ -14,6 +14,7 @@ import dev.tallowpay.harness.history.Threshold.Metric;
 import dev.tallowpay.harness.load.LoadGenerator;
 import dev.tallowpay.harness.load.Workload;
 import dev.tallowpay.harness.scenario.Scenario;
+import dev.tallowpay.harness.scenario.ScenarioReader;
 import dev.tallowpay.policies.record.HarnessClock;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,8 +57,9 @@ final class Run {
     void record() throws IOException, InterruptedException {
         Workload workload = scenario.workload().apply(capacityPerS());
         Placing placing = placing();
-        CoreSplit cores =
-                scenario.needsCapacity() && capacityPerS() >= FULL_LOAD_PER_S ? placing.coreSplit() : CoreSplit.NONE;
+        CoreSplit cores = scenario.needsCapacity() && capacityPerS() >= FULL_LOAD_PER_S
+                ? placing.coreSplit(ScenarioReader.overloads(options.scenario()))
+                : CoreSplit.NONE;
         try (Stage stage = new Stage(placing.cluster(), placing.part(), options.policy(), scenario.faults(), cores)) {
             stage.up(progress);
             try (Rendezvous others = new Rendezvous(stage.fleet().cluster(), placing, progress);

@@ -17,8 +17,10 @@ public record CoreSplit(List<Integer> nodes, List<Integer> generator) {
     /** Both may use every core. */
     public static final CoreSplit NONE = new CoreSplit(List.of(), List.of());
 
-    /** Enough to offer three times what the other cores can serve. */
-    private static final int CORES_PER_GENERATOR_CORE = 4;
+    private static final double GENERATOR_SHARE = 0.25;
+
+    /** At three times capacity most callers are waiting to retry, which doubles the cost of an attempt. */
+    private static final double GENERATOR_SHARE_IN_OVERLOAD = 0.375;
 
     /** With fewer, the generator's loop would share its only core with its own compiler and collector. */
     private static final int FEWEST_CORES = 8;
@@ -35,25 +37,27 @@ public record CoreSplit(List<Integer> nodes, List<Integer> generator) {
     }
 
     /** Of the cores that this process may use. */
-    public static CoreSplit ofThisProcess() throws IOException {
+    public static CoreSplit ofThisProcess(boolean overload) throws IOException {
         String allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(ALLOWED))
                 .findFirst()
                 .orElseThrow();
         return of(
                 allowed.substring(ALLOWED.length()).strip(),
-                Runtime.getRuntime().availableProcessors());
+                Runtime.getRuntime().availableProcessors(),
+                overload);
     }
 
     /** Takes a list such as {@code 0-3,8}. A container's quota may be worth fewer cores, and cannot be split. */
-    static CoreSplit of(String allowed, int usable) {
+    static CoreSplit of(String allowed, int usable, boolean overload) {
         List<Integer> cores = Arrays.stream(allowed.split(","))
                 .map(range -> range.split("-", -1))
                 .flatMapToInt(ends ->
                         IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
                 .boxed()
                 .toList();
-        int firstOwn = cores.size() - cores.size() / CORES_PER_GENERATOR_CORE;
+        int firstOwn = cores.size()
+                - (int) Math.round(cores.size() * (overload ? GENERATOR_SHARE_IN_OVERLOAD : GENERATOR_SHARE));
         return cores.size() < FEWEST_CORES || usable < cores.size()
                 ? NONE
                 : new CoreSplit(cores.subList(0, firstOwn), cores.subList(firstOwn, cores.size()));

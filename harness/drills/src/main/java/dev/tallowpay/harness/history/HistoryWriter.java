@@ -1,14 +1,14 @@
 package dev.tallowpay.harness.history;
 
-import java.util.Arrays;
-import com.google.protobuf.WireFormat;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -70,7 +70,8 @@ public final class HistoryWriter implements Closeable {
         int bytes = CodedOutputStream.computeMessageSize(Request.ATTEMPTS_FIELD_NUMBER, attempt);
         byte[] longer = Arrays.copyOf(attempts, attempts.length + bytes);
         try {
-            CodedOutputStream.newInstance(longer, attempts.length, bytes).writeMessage(Request.ATTEMPTS_FIELD_NUMBER, attempt);
+            CodedOutputStream.newInstance(longer, attempts.length, bytes)
+                    .writeMessage(Request.ATTEMPTS_FIELD_NUMBER, attempt);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

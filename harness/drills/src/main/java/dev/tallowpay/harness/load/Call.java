@@ -1,9 +1,9 @@
 package dev.tallowpay.harness.load;
 
-import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.history.Attempt;
+import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Send.Reason;
 import dev.tallowpay.harness.load.http.Answer;

@@ -66,10 +66,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Takes now the memory that the workload's highest rate will need. */
     public void reserveMemory() {
-        double peak = world.workload().streams().stream()
-                .mapToDouble(stream -> stream.weight(Rate::peakPerSecond))
-                .sum();
-        HeapWarmer.warmFor(peak / world.settings().parts());
+        HeapWarmer.warmFor(world.workload().peakPerSecond() / world.settings().parts());
     }
 
     /** Sets the prices, empties the accounts that start nearly empty, and makes the past checkouts. */

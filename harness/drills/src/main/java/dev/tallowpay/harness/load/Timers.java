@@ -1,9 +1,9 @@
 package dev.tallowpay.harness.load;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A timing wheel with millisecond slots. Nearly every timer is a timeout that is cancelled within a few milliseconds, but
@@ -33,7 +33,9 @@ final class Timers {
     }
 
     private static final class Slot {
-        @Nullable Timer[] timers = new Timer[16];
+        @Nullable
+        Timer[] timers = new Timer[16];
+
         int size;
 
         void add(Timer timer) {

@@ -23,4 +23,11 @@ public record Workload(long seed, Duration duration, Market market, List<Stream>
     public List<Population> populations() {
         return streams.stream().map(Stream::population).distinct().toList();
     }
+
+    /** With every stream at its highest rate. */
+    public double peakPerSecond() {
+        return streams.stream()
+                .mapToDouble(stream -> stream.weight(Rate::peakPerSecond))
+                .sum();
+    }
 }

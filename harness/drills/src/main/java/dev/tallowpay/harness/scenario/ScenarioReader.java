@@ -86,6 +86,8 @@ public final class ScenarioReader {
     /** The store is still being compiled after 15 s, and then costs half as much again as when capacity was measured. */
     private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(15);
 
+    private static final double OVERLOAD = 1.5;
+
     private ScenarioReader() {}
 
     /**
@@ -121,6 +123,17 @@ public final class ScenarioReader {
 
     /** The requests of a named mix, or of a scenario, for measuring capacity. */
     public static Workload mix(String mixOrScenario) throws IOException {
+        return mix(mixOrScenario, Rates.nominal());
+    }
+
+    /** Whether its streams rise to well over capacity, whatever that is. */
+    public static boolean overloads(String mixOrScenario) throws IOException {
+        double more = mix(mixOrScenario, new Rates(2_000)).peakPerSecond()
+                - mix(mixOrScenario, new Rates(1_000)).peakPerSecond();
+        return more / 1_000 > OVERLOAD;
+    }
+
+    private static Workload mix(String mixOrScenario, Rates rates) throws IOException {
         YamlValue document = List.of("checkout", "retail").contains(mixOrScenario)
                 ? Yaml.parse("--mix", """
                         # Too many shoppers and products for any cache.
@@ -129,7 +142,7 @@ public final class ScenarioReader {
                         streams: {%s: {mix: %<s, rate: 100%%}}
                         """.formatted(mixOrScenario))
                 : document(mixOrScenario);
-        return new WorkloadReader(Rates.nominal()).read(sections(document), 1, FULL_TAIL);
+        return new WorkloadReader(rates).read(sections(document), 1, FULL_TAIL);
     }
 
     private static YamlMap sections(YamlValue document) {

@@ -1,6 +1,5 @@
 package dev.tallowpay.harness.load;
 
-import java.util.concurrent.FutureTask;
 import com.sun.management.ThreadMXBean;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.harness.history.Part;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongUnaryOperator;
 
 /** What an attempt costs the generator, with nothing behind the gateway. Arguments: {@code pay}, {@code refuse} or {@code book}, and a rate. */
@@ -59,18 +59,18 @@ public final class GeneratorBenchmark {
     }
 
     private static void report(String name, LoadGenerator generator) throws InterruptedException {
-            Thread.sleep(WARM_UP);
-            Sample first = Sample.of(generator);
-            Thread.sleep(MEASURED);
-            Sample last = Sample.of(generator);
-            double attempts = (double) (last.attempts - first.attempts);
-            System.out.printf(
-                    "%s: %,.0f attempts/s; each %.2f CPU-us in the loops, %.2f in all, %,.0f bytes allocated%n",
-                    name,
-                    attempts / (double) MEASURED.toSeconds(),
-                    (double) (last.loopNanos - first.loopNanos) / 1e3 / attempts,
-                    (double) (last.allNanos - first.allNanos) / 1e3 / attempts,
-                    (double) (last.bytes - first.bytes) / attempts);
+        Thread.sleep(WARM_UP);
+        Sample first = Sample.of(generator);
+        Thread.sleep(MEASURED);
+        Sample last = Sample.of(generator);
+        double attempts = (double) (last.attempts - first.attempts);
+        System.out.printf(
+                "%s: %,.0f attempts/s; each %.2f CPU-us in the loops, %.2f in all, %,.0f bytes allocated%n",
+                name,
+                attempts / (double) MEASURED.toSeconds(),
+                (double) (last.loopNanos - first.loopNanos) / 1e3 / attempts,
+                (double) (last.allNanos - first.allNanos) / 1e3 / attempts,
+                (double) (last.bytes - first.bytes) / attempts);
     }
 
     private static long sum(String threadName, LongUnaryOperator figure) {
@@ -103,6 +103,8 @@ public final class GeneratorBenchmark {
                 "retry-after",
                 "1",
                 "retry-after-ms",
-                "20000", booked ? "retry-ticket" : "vary", "0123456789abcdef0123456789abcdef");
+                "20000",
+                booked ? "retry-ticket" : "vary",
+                "0123456789abcdef0123456789abcdef");
     }
 }

@@ -182,4 +182,12 @@ class ScenarioReaderTest {
     private String write(String text) throws IOException {
         return Files.writeString(folder.resolve("scenario.yaml"), text).toString();
     }
+
+    @Test
+    void onlySharesOfCapacityCanMakeAnOverload() throws IOException {
+        assertThat(ScenarioReader.overloads("overload")).isTrue();
+        assertThat(ScenarioReader.overloads("flash-crowd")).isTrue();
+        assertThat(ScenarioReader.overloads("checkout")).isFalse();
+        assertThat(ScenarioReader.overloads("peak")).isFalse();
+    }
 }

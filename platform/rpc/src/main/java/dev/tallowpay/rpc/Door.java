@@ -58,7 +58,7 @@ final class Door implements Service {
             live.holdOrRefuse(Cause.OVERLOADED);
             return;
         }
-        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare())) {
+        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.siding.occupied())) {
             if (live.accepted()) {
                 live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {

@@ -48,11 +48,11 @@ final class JvmCommand {
     private static final List<String> SHORT_PAUSES = List.of(
             "-XX:+UseG1GC",
             "-XX:ActiveProcessorCount=2",
-            "-XX:MaxGCPauseMillis=10",
+            "-XX:MaxGCPauseMillis=20",
             // G1 would in time touch all of a heap that it was given at the start.
-            "-Xms128m",
-            "-XX:NewSize=8m",
-            "-XX:MaxNewSize=32m",
+            "-Xms192m",
+            "-XX:NewSize=32m",
+            "-XX:MaxNewSize=64m",
             "-XX:+UseTransparentHugePages");
 
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */

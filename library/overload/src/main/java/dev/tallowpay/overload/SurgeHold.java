@@ -104,12 +104,9 @@ public final class SurgeHold {
             divide(now);
         }
         watch.sentBy(caller, kind);
-        if (holding(now) && (missingKinds & 1L << kind) == 0) {
-            return false;
-        }
         row.arrived(stale, now);
         review(now);
-        return true;
+        return !holding(now) || (missingKinds & 1L << kind) != 0;
     }
 
     /** The callers' link is known to work just now, so a gap in their requests is their own pause. */

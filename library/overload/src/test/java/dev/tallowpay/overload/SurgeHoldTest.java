@@ -140,6 +140,17 @@ class SurgeHoldTest {
         assertThat(held).isZero();
     }
 
+    @Test
+    void aKindThatWasNotHeldIsLaterHeldAtItsOwnRate() {
+        run(t -> t < 5 ? 500 : 4000, () -> {
+            if (!within(4, 5) && !within(15, 19)) {
+                arriveFrom(0, time.seconds() < 5 ? 0 : 1);
+            }
+        });
+
+        assertThat(held).isLessThan(200);
+    }
+
     private void arriveFrom(long caller, int kind) {
         boolean watched = hold.arrived(time.nanos(), false, caller, kind);
         held += watched && !hold.admits(SurgeHold.Rank.UNMARKED_FIRST) ? 1 : 0;

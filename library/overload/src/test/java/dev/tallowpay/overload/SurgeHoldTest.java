@@ -142,18 +142,18 @@ class SurgeHoldTest {
 
     @Test
     void aKindThatWasNotHeldIsLaterHeldAtItsOwnRate() {
-        run(t -> t < 5 ? 500 : 4000, () -> {
+        run(t -> t < 5 ? 500 : t < 19 ? 4000 : 8000, () -> {
             if (!within(4, 5) && !within(15, 19)) {
                 arriveFrom(0, time.seconds() < 5 ? 0 : 1);
             }
         });
 
-        assertThat(held).isLessThan(200);
+        assertThat(passed[20]).isBetween(4000, 4800);
     }
 
     private void arriveFrom(long caller, int kind) {
         boolean watched = hold.arrived(time.nanos(), false, caller, kind);
-        held += watched && !hold.admits(SurgeHold.Rank.UNMARKED_FIRST) ? 1 : 0;
+        count(!watched || hold.admits(SurgeHold.Rank.UNMARKED_FIRST));
     }
 
     private void arriveAfterAnyHiccup(double from, double to) {
@@ -172,7 +172,11 @@ class SurgeHoldTest {
 
     private void arrive(long arrivedAt) {
         hold.arrived(arrivedAt, false, 0, 0);
-        if (hold.admits(SurgeHold.Rank.MARKED_FIRST)) {
+        count(hold.admits(SurgeHold.Rank.MARKED_FIRST));
+    }
+
+    private void count(boolean admitted) {
+        if (admitted) {
             passed[(int) time.seconds()]++;
         } else {
             held++;

@@ -50,6 +50,24 @@ The usual load replays only its last 2,000 writes, on a store too small to merge
 
 Besides the documented runs, one went from 0.2.0 to `4f7c2b3`, back, and forward again, to leave keys without stored hashes: 1.9 million keys, none forgotten.
 
+## Waiting, wrong disks and chores
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Callers who wait, roam, hang up or obey only `Retry-After` | A mix of their own, `mixed`, at half the rate a process | Adding them to `plain` would end the comparison with 0.3.0. At 300 requests/s a process, the generator ran 473 ms late when a gateway died and all who waited there acted at once. |
+| Showing that a hang-up leaves the queue | The write must not be applied, if it was sent and given up within a stall | The queue's gauge is the product's own opinion. |
+| Harming a folder | As files: a flipped bit in the largest, a copy cut short, a part put back | Knowing the format would find only the damage that its authors thought of. |
+| Reading a harmed replica's data | Freezing leaders until it leads | A follower with wrong data answers nobody, so the run would pass. |
+| Restores and shards of different times | A cluster of their own, with checkouts of 1 and a reckoning after each chore | Both rewrite history on purpose, which the rounds' checker must never excuse. |
+| The upgrade | `down` and `up` under load, then every write of the earlier release again | The load's own replays reach only its last 2,000 writes. |
+| False tickets, now that a caller who is on time needs none | Forgers come 250 ms early; those on time without a ticket must pass | On time, a forger is let in by right. |
+
+The trial of waiting failed on the commit before the queue, with 28 of 120 probes, and passed on the one after.
+With the new callers, 10 of 12,993 tickets were booked beyond their caller's patience: identical reads of one subject shared a slot. That is mended.
+For 20 s after a gateway's freeze or start, about two thirds of the booked retries that came on time were refused again, with or without a ticket. The hold that follows a silence does it.
+
+Once the confined cluster carried 32,000 checkouts a second, the crowds sent 115,000 at a gateway on one CPU. A quarter of the good answers then took over 100 ms, and bystanders beside a hog got 58 to 62%. The limits were left as they are.
+
 ## It can fail
 
 The results with planted defects are in [the audit's page](results-0.3.0.md#broken-builds). With `no-key-check`, the old keys found 95% of their returns wrong.

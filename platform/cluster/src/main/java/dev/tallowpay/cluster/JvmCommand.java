@@ -52,8 +52,11 @@ final class JvmCommand {
             // G1 would in time touch all of a heap that it was given at the start.
             "-Xms192m",
             "-XX:NewSize=32m",
-            "-XX:MaxNewSize=64m",
-            "-XX:+UseTransparentHugePages");
+            "-XX:MaxNewSize=64m");
+
+    /** Memory for speed. Netty would otherwise take a heap of 512 MiB for a small one, and stop pooling its larger buffers. */
+    private static final List<String> ROOMY =
+            List.of("-XX:+UseTransparentHugePages", "-Dio.netty.allocator.lowMemory=false");
 
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
@@ -126,6 +129,9 @@ final class JvmCommand {
         words.addAll(aotFlags(slot.tier()));
         words.add("-Xmx" + plan.heapMib() + "m");
         words.addAll(collectorFlags(slot.tier(), plan.heapMib()));
+        if (plan.heapMib() >= ROOMY_HEAP_MIB) {
+            words.addAll(ROOMY);
+        }
         words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());
         words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));

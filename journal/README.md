@@ -48,6 +48,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 ## Pricing, the ledger and links
 
 - [Lanes and turns](lanes-and-turns.md): one loop a node, and subsets of peers.
+- [Flat calls](flat-calls.md): requests read in place, and what a lambda, a clock reading and huge pages cost.
 - [Shifts](shifts.md): who in a subset does the work.
 - [The catalog copy](catalog-copy.md): how a pricing node gets its prices.
 - [The settlement relay](settlement-relay.md): who carries the outbox.

@@ -64,13 +64,18 @@ public record Exchange(Call call, RequestView view, Service store, FieldWriter w
 
     /** Decides the request's key by the first branch that holds; the last one must always hold. */
     public void write(Success success, Branch.Builder... branches) {
-        writer.begin(StoreRequest.TRANSACTION_FIELD_NUMBER).span(Transaction.OWNER_FIELD_NUMBER, view.caller());
-        view.writeOnceKey(writer.begin(Transaction.ONCE_FIELD_NUMBER)).end();
+        beginTransaction();
         for (Branch.Builder branch : branches) {
             writer.presentSpan(
                     Transaction.BRANCHES_FIELD_NUMBER, Span.of(branch.build().toByteArray()));
         }
         decide(success, writer.end().finish());
+    }
+
+    /** Begins a {@link StoreRequest} with a transaction under the request's key, for the caller to write its branches. */
+    public FieldWriter beginTransaction() {
+        writer.begin(StoreRequest.TRANSACTION_FIELD_NUMBER).span(Transaction.OWNER_FIELD_NUMBER, view.caller());
+        return view.writeOnceKey(writer.begin(Transaction.ONCE_FIELD_NUMBER)).end();
     }
 
     /** Decides the request's key by a {@link StoreRequest} that is written already. */

@@ -1,18 +1,14 @@
 package dev.tallowpay.pricing;
 
-import dev.tallowpay.domain.Branches;
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
-import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Response;
-import dev.tallowpay.domain.Success;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
-import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Ops;
@@ -21,7 +17,9 @@ import dev.tallowpay.store.api.Row;
 
 /** A cart is one row for each line, on its shopper's shard. The row's number is the quantity. */
 final class Carts {
-    private static final String PREFIX = "c";
+    static final String PREFIX = "c";
+
+    private static final Span PREFIX_IN_UTF8 = Span.of(PREFIX);
     private static final Read ALL_LINES = Ops.scan(PREFIX, "", Limits.MAX_LINES);
 
     private final Catalog catalog;
@@ -31,30 +29,8 @@ final class Carts {
     }
 
     void add(Exchange exchange) {
-        BasketView basket = BasketView.ofCartLine(exchange.view().operation());
-        long added = basket.lines().getFirst().quantity();
-        Success echo = new Success.Echo(Response.ADDED_TO_CART_FIELD_NUMBER, exchange.view());
-        catalog.lookUp(basket, lookup -> {
-            switch (lookup) {
-                case Lookup.Failed failed -> exchange.refuse(failed.cause());
-                case Lookup.Unknown unknown -> exchange.write(echo, Branches.reject(unknown.rejection()));
-                case Lookup.Prices _ -> {
-                    Counter quantity = Ops.row(row(basket));
-                    Mutation add = Ops.add(quantity, added);
-                    exchange.write(
-                            echo,
-                            Branch.newBuilder()
-                                    .addConditions(Ops.missing(quantity.getRow()))
-                                    .addConditions(Ops.fewerRows(PREFIX, Limits.MAX_LINES))
-                                    .addMutations(add),
-                            Branch.newBuilder()
-                                    .addConditions(Ops.exists(quantity.getRow()))
-                                    .addConditions(Ops.atMost(quantity, Limits.MAX_QUANTITY - added))
-                                    .addMutations(add),
-                            Branches.decline(Decline.Reason.CART_FULL));
-                }
-            }
-        });
+        BasketView line = BasketView.ofCartLine(exchange.view().operation());
+        catalog.lookUp(line, new CartAddition(exchange, line));
     }
 
     /** The store keeps what was left under the key, so a replay shows the same cart. */
@@ -63,8 +39,9 @@ final class Carts {
                 Carts::writeCart,
                 Branch.newBuilder()
                         .addMutations(Mutation.newBuilder()
-                                .setDelete(row(
-                                        BasketView.ofCartLine(exchange.view().operation()))))
+                                .setDelete(row(BasketView.ofCartLine(
+                                                exchange.view().operation()))
+                                        .text()))
                         .addReads(ALL_LINES));
     }
 
@@ -72,8 +49,8 @@ final class Carts {
         exchange.read(ALL_LINES, found -> exchange.answer(writeCart(exchange.writer(), found)));
     }
 
-    private static String row(BasketView line) {
-        return PREFIX + line.product(0).text();
+    static Span row(BasketView line) {
+        return Span.join(PREFIX_IN_UTF8, line.product(0));
     }
 
     private static FieldWriter writeCart(FieldWriter response, Span found) {

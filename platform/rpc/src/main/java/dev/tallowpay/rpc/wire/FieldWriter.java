@@ -35,7 +35,12 @@ public final class FieldWriter {
     }
 
     public FieldWriter sint64(int field, long value) {
-        return integer(field, CodedOutputStream.encodeZigZag64(value));
+        return value == 0 ? this : presentSint64(field, value);
+    }
+
+    /** Writes a zero too. */
+    public FieldWriter presentSint64(int field, long value) {
+        return presentInteger(field, CodedOutputStream.encodeZigZag64(value));
     }
 
     public FieldWriter fixed64(int field, long value) {

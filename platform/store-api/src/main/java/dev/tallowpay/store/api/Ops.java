@@ -10,14 +10,6 @@ public final class Ops {
         return Counter.newBuilder().setRow(name).build();
     }
 
-    public static Condition exists(String row) {
-        return Condition.newBuilder().setRowExists(row).build();
-    }
-
-    public static Condition missing(String row) {
-        return Condition.newBuilder().setRowMissing(row).build();
-    }
-
     public static Condition fewerRows(String prefix, int than) {
         return Condition.newBuilder()
                 .setFewerRows(Condition.FewerRows.newBuilder().setPrefix(prefix).setThan(than))

@@ -8,13 +8,18 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.state.SavedState;
+import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.system.FormatSample.Exchange;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +46,7 @@ class StoredFormatTest {
             try (TestCluster cluster = TestCluster.up(control)) {
                 assertSameAnswers(cluster, zip);
                 assertGoesOn(cluster);
+                assertSavedBalances(cluster);
             }
         }
     }
@@ -69,6 +75,20 @@ class StoredFormatTest {
                         .mapToLong(event -> event.required("change").asLong())
                         .sum())
                 .isEqualTo(cluster.balance(MERCHANT));
+    }
+
+    /** As the trial balance reads them. The operator's has not moved since the old data was written. */
+    private static void assertSavedBalances(TestCluster cluster) throws IOException {
+        List<Map.Entry<String, Long>> expected = Stream.of(SHOPPER, MERCHANT, "operator:op")
+                .map(owner -> Map.entry(owner, cluster.balance(owner)))
+                .toList();
+        Path state = cluster.control().dataDir(cluster.leader(0)).resolve("state");
+        cluster.control().down();
+        List<Map.Entry<String, Long>> found = new ArrayList<>();
+        try (SavedState saved = SavedState.open(StateFiles.live(state), 0, 1)) {
+            saved.balances((owner, balance) -> found.add(Map.entry(owner, balance)));
+        }
+        assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     private static List<JsonNode> events(TestCluster cluster) {

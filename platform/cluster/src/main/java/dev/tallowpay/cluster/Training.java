@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -63,6 +64,11 @@ public final class Training {
 
     /** Takes the path of the folder of caches to make; for nodes other than the product's, also their main class and flags. */
     public static void main(String[] args) throws IOException, InterruptedException {
+        make(args, _ -> {});
+    }
+
+    /** As {@link #main}. The guest gets the cluster's folder once its nodes run. */
+    public static void make(String[] args, Consumer<Path> guest) throws IOException, InterruptedException {
         Path draft = Path.of(args[0] + ".draft");
         Folders.delete(draft);
         Path dir = Files.createTempDirectory("tallowpay-training");
@@ -73,7 +79,7 @@ public final class Training {
                 mainClass,
                 Stream.of(args).skip(2).toList());
         Runtime.getRuntime().addShutdownHook(new Thread(training::cleanUp));
-        training.run();
+        training.run(guest);
         Files.move(draft, Path.of(args[0]), StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -108,9 +114,10 @@ public final class Training {
                 mainClass, Stream.concat(flags.stream(), jvmFlags.stream()).toList(), Map.of(), List.of(), false);
     }
 
-    private void run() throws IOException, InterruptedException {
+    private void run(Consumer<Path> guest) throws IOException, InterruptedException {
         recorders.addAll(List.of("gateway-0", "pricing-0", "ledger-0"));
         cluster.up();
+        guest.accept(cluster.dir());
         cluster.start(slots("pricing-1", "ledger-1"));
         try (Visitors visitors = new Visitors(cluster, cluster.slot("gateway-0"))) {
             visitors.come(VISITS_BEFORE);

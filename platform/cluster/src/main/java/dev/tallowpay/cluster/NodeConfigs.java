@@ -42,10 +42,10 @@ final class NodeConfigs {
                     slot.adminUrl().getPort(),
                     topology.publicAdmin(),
                     api == null ? 0 : api.getPort(),
-                    folder.dataDir(slot),
+                    within(folder, folder.dataDir(slot)),
                     StoreSeats.clusterId(folder),
-                    folder.linkSecret(),
-                    folder.tokenKey(),
+                    within(folder, folder.linkSecret()),
+                    within(folder, folder.tokenKey()),
                     folder.salt(),
                     plan.retryShare(),
                     plan.turnPause(),
@@ -58,5 +58,13 @@ final class NodeConfigs {
                             : null);
             folder.writeUnsynced(file(folder, slot), config.format());
         }
+    }
+
+    /**
+     * For what a node uses all its life. It runs in the folder, so such a path follows a folder that is moved, and never
+     * leads into another that has taken its name.
+     */
+    private static Path within(Folder folder, Path file) {
+        return folder.dir().relativize(file);
     }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** What {@link Files} lacks for folders. */
@@ -21,8 +22,8 @@ public final class Folders {
 
     /** Creates the folder and its parents so that they survive a loss of power. */
     public static void create(Path folder) throws IOException {
-        Path parent = folder.toAbsolutePath().getParent();
-        if (parent != null && !Files.isDirectory(folder)) {
+        if (!Files.isDirectory(folder)) {
+            Path parent = Objects.requireNonNullElse(folder.getParent(), Path.of("."));
             create(parent);
             Files.createDirectories(folder);
             sync(parent);

@@ -44,6 +44,24 @@ class ClusterFolderTest extends CommandTest {
     }
 
     @Test
+    void runningNodesStayWithAFolderThatIsMoved() throws IOException {
+        Path d = dir.resolve("d");
+        Path moved = dir.resolve("moved");
+        String topUp = "{\"shopper\": \"ann\", \"amount\": 1}";
+        tallowpay("up", "--dir", d, "--topology", "tiny").ok();
+        Files.move(d, moved);
+        try (TestCluster cluster = TestCluster.up(Cluster.open(moved))) {
+            cluster.write("operator:o", "POST /v1/top-ups", "k", topUp);
+            tallowpay("books", "--dir", moved).ok();
+            cluster.control().down();
+            assertThat(d).doesNotExist();
+
+            cluster.control().up();
+            assertThat(cluster.balance("shopper:ann")).isEqualTo(100_000_001);
+        }
+    }
+
+    @Test
     void anEditedTopologyTakesEffectOnlyAfterDownAndUp() throws IOException {
         Path d = dir.resolve("d");
         Path first = Files.writeString(

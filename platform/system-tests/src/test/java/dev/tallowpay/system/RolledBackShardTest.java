@@ -88,6 +88,12 @@ class RolledBackShardTest {
 
         assertFoundOut(cluster, PAYERS);
         await(() -> cluster.balance("shopper:" + payee) == before + 10);
+
+        Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
+        await(() -> tryToPay(cluster).status() == 201);
+        Shell.Result books = Shell.tallowpay("books", "--dir", control.dir());
+        assertThat(books.out()).as("four credits have lost their charges").containsPattern("difference +4\n");
+        assertThat(books.exitCode()).isEqualTo(1);
     }
 
     private static void assertFoundOut(TestCluster cluster, int group) {

@@ -71,7 +71,7 @@ public final class RateFile implements RateMemory {
                 Files.writeString(file.resolveSibling(file.getFileName() + ".new"), Integer.toString((int) perSecond));
         Folders.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        Folders.sync(file.toAbsolutePath().resolveSibling("."));
+        Folders.sync(file.resolveSibling("."));
         synced = perSecond;
     }
 }

@@ -61,6 +61,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Data identity](data-identity.md): foreign and damaged folders.
 - [Leader failure](leader-failure.md): replacing a leader only when it helps.
 - [Round spacing](round-spacing.md): batching by load.
+- [Batching](batching.md): following how short CPU is, and cheaper syncs.
 
 ## Stored state
 

@@ -53,7 +53,12 @@ It now mounts disks of other groups, and of copies of its own group that ran on,
 | At the upgrade, one of three old folders foreign and busier | Refused and left unlabelled; the others are labelled and give every old answer |
 | No `log/`; no `state/`; a table file missing; a bit flipped in the log or in the lineage | Rebuilt at the start |
 | A bit flipped in the leader's cold table file | Found by the scrub, and repaired |
+| The same, met first by a look-up | Repaired, in the same process |
 | The same, and then both followers replaced | All three end sound |
+| A bit flipped in the leader's log, and a follower replaced | The leader drops that log and sends its state. In our first version it exited, and its next start would have been a second empty disk |
+| Two empty folders | The shard waits and says why; a copy of the third without its label lets it go on |
+
+Clusters written by 0.2.0 and by 0.3.0 were also upgraded in place, once each: all 60 keys replayed.
 
 A log and a state from different times of one history are an old disk, which the simulation has always drawn.
 

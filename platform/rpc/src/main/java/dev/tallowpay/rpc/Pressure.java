@@ -18,7 +18,7 @@ final class Pressure {
     private static final Ramp LOOP = new Ramp(0.75, 0.95);
 
     /** Lower, because threads queue for a core before all cores are busy. */
-    private static final Ramp MACHINE = new Ramp(0.7, 0.9);
+    private static final Ramp MACHINE = new Ramp(0.62, 0.78);
 
     /** Of the way to each new reading. It rises faster, since late batching costs capacity when that is needed. */
     private static final double RISE = 0.3;

@@ -25,7 +25,7 @@ MUTANTS = {
     "follower acks before sync": ("Follower", "Math.min(verified, log.durable())", "verified"),
     "leader counts itself before sync": ("Leader", "Math.clamp(log.durable(),", "Math.clamp(log.last().index(),"),
     "commits earlier terms by count": ("Leader", "onMajority >= openingIndex", "true"),
-    "match never goes back": ("Feed", "match = 0;", ""),
+    "match never goes back": ("FollowerProgress", "match = 0;", ""),
     "reads unconfirmed": ("Leader", "Math.max(first.echoedRound(), second.echoedRound())", "readRound"),
     "no fence": ("fence/Fence", "batch.getLogTimeMicros() < batch.getDeadlineMicros(command)", "true"),
 }

@@ -26,7 +26,7 @@ public final class Reception {
     private final RefusedKeys refused;
     private final TicketOffice tickets;
     private final SurgeHold hold;
-    private final Vacancies vacancies;
+    private final RetryPermits permits;
     private final Witnesses witnesses = new Witnesses();
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
@@ -38,7 +38,7 @@ public final class Reception {
         this.refused = refused;
         this.tickets = tickets;
         this.hold = hold;
-        this.vacancies = new Vacancies(clock, servers);
+        this.permits = new RetryPermits(clock, servers);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
@@ -47,7 +47,7 @@ public final class Reception {
         Visit visit = kindOf(attempt, traffic);
         boolean believed = believed(attempt, visit);
         if (attempt.patienceNanos() > 0 && believed) {
-            visit = countAgainstVacancies(attempt, visit);
+            visit = countAgainstPermits(attempt, visit);
         }
         if (visit == Visit.FIRST) {
             traffic.account(attempt).firstAttempt(hold.ownPart());
@@ -82,20 +82,20 @@ public final class Reception {
      * @param source a well-mixed hash of the address that asks; 0 if that is unknown
      */
     public boolean promiseRoom(long source) {
-        return hold.hasRoom() && vacancies.promise(source);
+        return hold.hasRoom() && permits.promise(source);
     }
 
     /** Only callers who state their patience, as ours do, ask for room, and only their own kind earns it. */
-    private Visit countAgainstVacancies(Arrival attempt, Visit visit) {
+    private Visit countAgainstPermits(Arrival attempt, Visit visit) {
         if (attempt.number() <= 1) {
             // A backlog earns nothing: its callers' seconds are over.
             if (visit == Visit.FIRST && !stale(attempt)) {
-                vacancies.firstAttempt(hold.invitingPart());
+                permits.firstAttempt(hold.invitingPart());
             }
-        } else if (attempt.ticket() == null && vacancies.claim()) {
+        } else if (attempt.ticket() == null && permits.claim()) {
             return Visit.BOOKED;
         } else {
-            vacancies.retryUnasked();
+            permits.retryUnasked();
         }
         return visit;
     }

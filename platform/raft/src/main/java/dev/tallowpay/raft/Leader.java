@@ -15,9 +15,9 @@ final class Leader {
     private static final long QUORUM_TIMEOUT_MILLIS = 500;
 
     private final RaftLog log;
-    private final Feed first;
-    private final Feed second;
-    private final Succession succession;
+    private final FollowerProgress first;
+    private final FollowerProgress second;
+    private final LeadershipTransfer succession;
     private final long openingIndex;
 
     private long readRound;
@@ -25,9 +25,9 @@ final class Leader {
     Leader(Member member, long nonce) {
         log = member.log();
         int[] peers = member.config().peers();
-        first = new Feed(member, peers[0]);
-        second = new Feed(member, peers[1]);
-        succession = new Succession(member, List.of(first, second));
+        first = new FollowerProgress(member, peers[0]);
+        second = new FollowerProgress(member, peers[1]);
+        succession = new LeadershipTransfer(member, List.of(first, second));
         openingIndex = append(Batch.newBuilder().setNonce(nonce | 1).build().toByteString());
     }
 
@@ -35,7 +35,7 @@ final class Leader {
         return openingIndex;
     }
 
-    Succession succession() {
+    LeadershipTransfer succession() {
         return succession;
     }
 
@@ -64,7 +64,7 @@ final class Leader {
     /** The lowest match among the followers that are answering and that the log can still serve. */
     long neededAfter() {
         long index = log.commit();
-        for (Feed feed : List.of(first, second)) {
+        for (FollowerProgress feed : List.of(first, second)) {
             if (feed.silentMillis() < QUORUM_TIMEOUT_MILLIS
                     && feed.match() >= log.base().index()) {
                 index = Math.min(index, feed.match());

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Tallowpay's overload control: a gate on every route out, and a door on the way in. One for each node. */
+/** Tallowpay's overload control: a gate on every route out, and an admission filter on the way in. One for each node. */
 public final class CoordinatedPolicy implements Policy {
     /** The edge should shed first: a call that is refused further in has already waited in the queues on its way. */
     private static final int BACKSTOP_FACTOR = 2;
@@ -53,6 +53,6 @@ public final class CoordinatedPolicy implements Policy {
 
     @Override
     public Service inbound(Node node, Service handler) {
-        return new Door(node, handler);
+        return new AdmissionFilter(node, handler);
     }
 }

@@ -18,7 +18,7 @@ final class Dependency implements Service {
     private final @Nullable Service[][] routes;
     private final @Nullable Service[][] guards;
 
-    private final List<Lane> inShifts = new ArrayList<>();
+    private final List<Subset> inShifts = new ArrayList<>();
     private long calls;
     private long countedSince;
 
@@ -38,7 +38,7 @@ final class Dependency implements Service {
         Flow flow = call.context().flow();
         Service route = routes[flow.ordinal()][call.shard()];
         if (route == null) {
-            var wire = new Route(node.loop(), links, lane(call.shard()), policy.heedsSilence(), node.observer());
+            var wire = new Route(node.loop(), links, subset(call.shard()), policy.heedsSilence(), node.observer());
             Service guarded = policy.outbound(node, tier, flow, call.shard(), wire);
             guards[flow.ordinal()][call.shard()] = guarded;
             route = callMetrics.countMade(tier, flow, guarded);
@@ -59,21 +59,21 @@ final class Dependency implements Service {
         policy.dismissed(flow);
     }
 
-    private Lane lane(int shard) {
-        Lane lane = Lane.of(node.roster(), node.self(), tier, shard);
-        if (lane.worksInShifts()) {
+    private Subset subset(int shard) {
+        Subset subset = Subset.of(node.roster(), node.self(), tier, shard);
+        if (subset.worksInShifts()) {
             if (inShifts.isEmpty()) {
                 node.loop().every(STAFFING_PERIOD, this::staff);
             }
-            inShifts.add(lane);
+            inShifts.add(subset);
         }
-        return lane;
+        return subset;
     }
 
     private void staff() {
         long now = node.loop().nanos();
         double callsPerS = calls * 1e9 / (now - countedSince);
-        inShifts.forEach(lane -> lane.carry(callsPerS));
+        inShifts.forEach(subset -> subset.carry(callsPerS));
         calls = 0;
         countedSince = now;
     }

@@ -18,7 +18,7 @@ final class Outgoing extends Connection {
     private final Link link;
     private final WorkObserver observer;
     private final Heartbeat heartbeat;
-    private final Probation probation;
+    private final SlowStart slowStart;
     private final IdTable<Pending> pending = new IdTable<>();
     private @Nullable PeerClock peerClock;
     private Standing standing = Standing.STANDBY;
@@ -33,7 +33,7 @@ final class Outgoing extends Connection {
         this.link = link;
         this.observer = observer;
         this.heartbeat = new Heartbeat(loop.nanos());
-        this.probation = new Probation(loop.nanos());
+        this.slowStart = new SlowStart(loop.nanos());
     }
 
     Standing standing() {
@@ -49,8 +49,8 @@ final class Outgoing extends Connection {
         return heartbeat;
     }
 
-    Probation probation() {
-        return probation;
+    SlowStart slowStart() {
+        return slowStart;
     }
 
     int inFlight() {
@@ -59,7 +59,7 @@ final class Outgoing extends Connection {
 
     /** Whether the peer has as many calls as it is trusted with. */
     boolean full() {
-        return !probation.allowsAnother(pending.size());
+        return !slowStart.allowsAnother(pending.size());
     }
 
     void call(Call call, long now, Consumer<Reply> done) {

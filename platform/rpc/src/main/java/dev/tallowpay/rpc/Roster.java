@@ -62,21 +62,21 @@ public final class Roster {
         return tier(Tier.STORE).size() / REPLICAS;
     }
 
-    /** The most lanes that share the shards equally. Shard s runs down lane s modulo this. */
-    int lanes() {
+    /** The most subsets that share the shards equally. Shard s runs down subset s modulo this. */
+    int subsets() {
         return IntStream.rangeClosed(1, MAX_LANES)
-                .filter(lanes -> shards() % lanes == 0)
+                .filter(subsets -> shards() % subsets == 0)
                 .max()
                 .orElse(1);
     }
 
     /**
-     * The ledger at which a shard's own work, such as settlement, is best done. It heads the shard's lane, where it is
-     * warm and its calls share their writes. Where lanes are machines, the shards are dealt out to them instead.
+     * The ledger at which a shard's own work, such as settlement, is best done. It heads the shard's subset, where it is
+     * warm and its calls share their writes. Where subsets are machines, the shards are dealt out to them instead.
      */
     public int homeLedger(int shard) {
         int ledgers = tier(Tier.LEDGER).size();
-        return selfContained ? shard % ledgers : shard % lanes() * ledgers / lanes();
+        return selfContained ? shard % ledgers : shard % subsets() * ledgers / subsets();
     }
 
     /**

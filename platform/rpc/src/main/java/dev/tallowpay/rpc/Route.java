@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one flow's calls for one shard to another tier: to the lane's preferred peer, or to a
+ * Sends one flow's calls for one shard to another tier: to the subset's preferred peer, or to a
  * neighbour when that one is gone, slow, failing or cold. A call is sent once or not at all.
  */
 final class Route implements Service {
@@ -36,7 +36,7 @@ final class Route implements Service {
             Outgoing connection = link.open();
             return connection != null
                     && connection.full()
-                    && connection.probation().isNew(now);
+                    && connection.slowStart().isNew(now);
         }
 
         double cost(long now) {
@@ -47,18 +47,18 @@ final class Route implements Service {
         }
     }
 
-    private record Scorer(Route route, PeerScore score, Probation probation, long sentAt, Consumer<Reply> done)
+    private record Scorer(Route route, PeerScore score, SlowStart slowStart, long sentAt, Consumer<Reply> done)
             implements Consumer<Reply> {
         @Override
         public void accept(Reply reply) {
-            route.score(score, probation, reply, sentAt);
+            route.score(score, slowStart, reply, sentAt);
             done.accept(reply);
         }
     }
 
     private final Loop loop;
     private final Links links;
-    private final Lane lane;
+    private final Subset subset;
     private final boolean heedsSilence;
     private final WorkObserver observer;
     private final WorkObserver.Work work;
@@ -69,22 +69,22 @@ final class Route implements Service {
     private boolean hasSent;
     private int held;
 
-    Route(Loop loop, Links links, Lane lane, boolean heedsSilence, WorkObserver observer) {
+    Route(Loop loop, Links links, Subset subset, boolean heedsSilence, WorkObserver observer) {
         this.loop = loop;
         this.links = links;
-        this.lane = lane;
+        this.subset = subset;
         this.heedsSilence = heedsSilence;
         this.observer = observer;
-        this.work = switch (lane.ring().getFirst().tier()) {
+        this.work = switch (subset.ring().getFirst().tier()) {
             case PRICING -> WorkObserver.Work.CALL_PRICING;
             case LEDGER -> WorkObserver.Work.CALL_LEDGER;
             case STORE -> WorkObserver.Work.CALL_STORE;
             case GATEWAY -> throw new IllegalArgumentException("gateways take no calls");
         };
-        this.candidates = new Candidate[lane.ring().size()];
+        this.candidates = new Candidate[subset.ring().size()];
         this.outage = new SharedOutage(loop.nanos());
         this.usual = new UsualLatency(loop.nanos());
-        findUsable(lane.preferred(0, System.currentTimeMillis()));
+        findUsable(subset.preferred(0, System.currentTimeMillis()));
     }
 
     @Override
@@ -104,10 +104,10 @@ final class Route implements Service {
         links.countCall(call.context().flow());
         observer.started(work, call.context(), now);
         outage.sent(chosen.link.peer().index(), now);
-        connection.call(call, now, new Scorer(this, chosen.score, connection.probation(), now, done));
+        connection.call(call, now, new Scorer(this, chosen.score, connection.slowStart(), now, done));
     }
 
-    private void score(PeerScore score, Probation probation, Reply reply, long sentAt) {
+    private void score(PeerScore score, SlowStart slowStart, Reply reply, long sentAt) {
         long now = loop.roughClock().nanos();
         boolean answered = reply instanceof Reply.Answer;
         if (answered && outage.endsAt(now)) {
@@ -117,14 +117,14 @@ final class Route implements Service {
             long excess = answered ? usual.excessOf(now - sentAt, now) : 0;
             score.record(reply, excess, now);
             if (answered) {
-                probation.answered(excess);
+                slowStart.answered(excess);
             }
         }
     }
 
     private @Nullable Candidate choose(long now) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        int place = lane.preferred(random.nextDouble(), lane.worksInShifts() ? System.currentTimeMillis() : 0);
+        int place = subset.preferred(random.nextDouble(), subset.worksInShifts() ? System.currentTimeMillis() : 0);
         Candidate preferred = candidate(place);
         boolean present = isUsable(preferred.link);
         if (present && preferred.score.cheap() && !preferred.newAndFull(now)) {
@@ -137,7 +137,7 @@ final class Route implements Service {
         if (count <= 1) {
             return count == 0 ? null : usable[0];
         }
-        int first = present || lane.keepsCallsTogether() ? 0 : random.nextInt(count);
+        int first = present || subset.keepsCallsTogether() ? 0 : random.nextInt(count);
         Candidate one = usable[first];
         if (one.newAndFull(now)) {
             return Collections.min(
@@ -169,8 +169,8 @@ final class Route implements Service {
     private int findUsable(int place) {
         int count = 0;
         int promising = 0;
-        for (int step : lane.detours()) {
-            Candidate candidate = candidate(lane.detour(place, step));
+        for (int step : subset.detours()) {
+            Candidate candidate = candidate(subset.detour(place, step));
             if (isUsable(candidate.link)) {
                 usable[count++] = candidate;
             } else if (candidate.link.untried()) {
@@ -186,8 +186,8 @@ final class Route implements Service {
     private Candidate candidate(int place) {
         Candidate candidate = candidates[place];
         if (candidate == null) {
-            candidate =
-                    new Candidate(links.to(lane.ring().get(place)), new PeerScore(lane.worksInShifts(), loop.nanos()));
+            candidate = new Candidate(
+                    links.to(subset.ring().get(place)), new PeerScore(subset.worksInShifts(), loop.nanos()));
             candidates[place] = candidate;
         }
         return candidate;

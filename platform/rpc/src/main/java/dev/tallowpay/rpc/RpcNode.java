@@ -60,7 +60,7 @@ public final class RpcNode implements Node, AutoCloseable {
     public void dialAhead(Tier tier) {
         loop.execute(() -> {
             for (int shard = 0; shard < roster().shards(); shard++) {
-                Lane.of(roster(), self(), tier, shard).nearest().forEach(links::to);
+                Subset.of(roster(), self(), tier, shard).nearest().forEach(links::to);
             }
         });
     }

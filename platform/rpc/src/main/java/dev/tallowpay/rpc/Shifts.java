@@ -3,11 +3,11 @@ package dev.tallowpay.rpc;
 import java.time.Duration;
 
 /**
- * Lets the nodes of a long lane take its calls in turn, a few dozen milliseconds each. A node then works in full
+ * Lets the nodes of a long subset take its calls in turn, a few dozen milliseconds each. A node then works in full
  * batches with its code in the processor's cache, and sleeps until its next shift, where an even share at every moment
  * would wake it for each call. Over a round all do the same work, so all stay compiled and keep their prices current.
  *
- * <p>Callers agree on who is on duty by the wall clock, and on how many posts the lane needs by their own rates.
+ * <p>Callers agree on who is on duty by the wall clock, and on how many posts the subset needs by their own rates.
  * Disagreement only makes batches smaller.
  */
 final class Shifts {
@@ -23,7 +23,7 @@ final class Shifts {
     /** Fills a node's turns, and takes about half of a core. */
     private static final double POST_CALLS_PER_S = 15_000;
 
-    /** A lane this short has few wake-ups to save, and its callers use all of it whenever one node is slow. */
+    /** A subset this short has few wake-ups to save, and its callers use all of it whenever one node is slow. */
     private static final int SHORT_LANE = 3;
 
     private final int places;
@@ -31,20 +31,20 @@ final class Shifts {
     private int posts;
     private int team;
 
-    /** @param places the nodes in the lane, rounded up */
+    /** @param places the nodes in the subset, rounded up */
     Shifts(int places, boolean oneMachine) {
         this.maxTeam = oneMachine ? MAX_TEAM_ON_ONE_MACHINE : MAX_TEAM;
         this.places = places;
         staffFor(0);
     }
 
-    /** @param callsPerS of all callers of the lane together */
+    /** @param callsPerS of all callers of the subset together */
     void staffFor(double callsPerS) {
         posts = rotate() ? (int) Math.clamp(Math.ceil(callsPerS / POST_CALLS_PER_S), 1, places) : places;
         team = Math.min(maxTeam, Math.ceilDiv(places, posts));
     }
 
-    /** For a stretch that is not a lane. */
+    /** For a stretch that is not a subset. */
     static Shifts none() {
         return new Shifts(1, false);
     }
@@ -53,7 +53,7 @@ final class Shifts {
         return places > SHORT_LANE;
     }
 
-    /** Moves a point of the lane, from 0 to 1, to the node that is on duty for it. */
+    /** Moves a point of the subset, from 0 to 1, to the node that is on duty for it. */
     double onDuty(double point, long wallMillis) {
         long shift = Math.floorMod(wallMillis, ROUND.toMillis()) * team / ROUND.toMillis();
         int post = (int) (point * posts);

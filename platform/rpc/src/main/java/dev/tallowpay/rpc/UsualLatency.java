@@ -3,7 +3,7 @@ package dev.tallowpay.rpc;
 /**
  * What a route's answers take when all is well: the lowest that their running mean has been lately. Most of that is
  * spent further down, whichever peer is asked, so it must not count against a peer. If it did, an untried neighbour
- * would always look better, and calls would keep leaking out of their lane.
+ * would always look better, and calls would keep leaking out of their subset.
  */
 final class UsualLatency {
     private static final double SMOOTHING = 0.125;

@@ -28,7 +28,7 @@ class RosterTest {
     }
 
     @Test
-    void whereLanesAreMachinesEachSettlesForOneShard() {
+    void whereSubsetsAreMachinesEachSettlesForOneShard() {
         Roster roster = new Roster(Stream.of(Tier.values())
                 .flatMap(tier -> dealt(tier, tier == Tier.STORE ? 30 : 60, 12))
                 .toList());

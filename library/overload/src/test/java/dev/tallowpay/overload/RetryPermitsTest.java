@@ -7,13 +7,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** 2,000 first attempts a second earn room for 340 returns. */
-class VacanciesTest {
+class RetryPermitsTest {
     private static final int SECONDS = 20;
     private static final long ONE_ADDRESS = 77;
 
     private final Timeline time = new Timeline();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Vacancies vacancies = new Vacancies(time, 1);
+    private final RetryPermits permits = new RetryPermits(time, 1);
     private int toDevices;
     private int toOneAddress;
 
@@ -34,9 +34,9 @@ class VacanciesTest {
     }
 
     private void ask(double devicesPerS, double oneAddressPerS) {
-        time.arrivals(t -> 2000, random, () -> vacancies.firstAttempt(1));
-        time.arrivals(t -> devicesPerS, random, () -> toDevices += vacancies.promise(random.nextLong()) ? 1 : 0);
-        time.arrivals(t -> oneAddressPerS, random, () -> toOneAddress += vacancies.promise(ONE_ADDRESS) ? 1 : 0);
+        time.arrivals(t -> 2000, random, () -> permits.firstAttempt(1));
+        time.arrivals(t -> devicesPerS, random, () -> toDevices += permits.promise(random.nextLong()) ? 1 : 0);
+        time.arrivals(t -> oneAddressPerS, random, () -> toOneAddress += permits.promise(ONE_ADDRESS) ? 1 : 0);
         time.runUntil(SECONDS);
 
         assertThat(toDevices + toOneAddress).isLessThan(350 * SECONDS);

@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.InnerBudget;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Arrays;
@@ -7,24 +8,27 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a call must pass before a node starts its handler: the deadline, the {@link Siding} and the retry budget.
+ * What a call must pass before a node starts its handler: the deadline, the {@link PendingQueue} and the retry budget.
  *
  * <p>A node refuses a device's call early or not at all. Once a refusal could no longer be a quick one, the
- * call has been accepted: if it cannot go on now, it waits in the siding for another chance, until its deadline.
+ * call has been accepted: if it cannot go on now, it waits in the pending queue for another chance, until its deadline.
  */
-final class Door implements Service {
+final class AdmissionFilter implements Service {
     private final Node node;
     private final Service handler;
-    private final @Nullable Siding[][] sidings;
-    private final SidingRoom room = SidingRoom.inThisHeap();
+    private final @Nullable PendingQueue[][] queues;
+
+    /** A call that finds no memory is refused late, so there is room for all that the tier above lets through. */
+    private final ByteAllowance room = new ByteAllowance(Runtime.getRuntime().maxMemory() / 8);
+
     private final InnerBudget[] budgets;
     private final Counter shed;
     private final Counter held;
 
-    Door(Node node, Service handler) {
+    AdmissionFilter(Node node, Service handler) {
         this.node = node;
         this.handler = handler;
-        this.sidings = new Siding[Flow.values().length][node.roster().shards()];
+        this.queues = new PendingQueue[Flow.values().length][node.roster().shards()];
         this.budgets = Arrays.stream(Flow.values())
                 .map(flow -> new InnerBudget(node.loop().roughClock()))
                 .toArray(InnerBudget[]::new);
@@ -51,14 +55,14 @@ final class Door implements Service {
             return;
         }
         Feedback feedback = context.feedback();
-        var live = new LiveCall(call, sidingOf(call), done);
+        var live = new LiveCall(call, queueOf(call), done);
         InnerBudget budget = budgets[context.flow().ordinal()];
         // The store calls nobody, so it has no burst to pass on.
-        if (node.self().tier() != Tier.STORE && !context.probe() && live.siding.isBunched(feedback.lateNanos(), now)) {
+        if (node.self().tier() != Tier.STORE && !context.probe() && live.queue.isBunched(feedback.lateNanos(), now)) {
             live.holdOrRefuse(Cause.OVERLOADED);
             return;
         }
-        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.siding.occupied())) {
+        if (!budget.admits(context.retry(), context.probe(), feedback.retryShare(), live.queue.occupied())) {
             if (live.accepted()) {
                 live.holdOrRefuse(Cause.RETRY_BUDGET);
             } else {
@@ -68,18 +72,18 @@ final class Door implements Service {
         }
         start(call, live, now);
         if (!context.retry()) {
-            live.siding.onFirstAttempt(feedback.retryShare());
+            live.queue.onFirstAttempt(feedback.retryShare());
         }
     }
 
-    private Siding sidingOf(Call call) {
-        @Nullable Siding[] ofFlow = sidings[call.context().flow().ordinal()];
-        Siding siding = ofFlow[call.shard()];
-        if (siding == null) {
-            siding = new Siding(node.loop(), room);
-            ofFlow[call.shard()] = siding;
+    private PendingQueue queueOf(Call call) {
+        @Nullable PendingQueue[] ofFlow = queues[call.context().flow().ordinal()];
+        PendingQueue queue = ofFlow[call.shard()];
+        if (queue == null) {
+            queue = new PendingQueue(node.loop(), room);
+            ofFlow[call.shard()] = queue;
         }
-        return siding;
+        return queue;
     }
 
     private void start(Call call, Consumer<Reply> done, long now) {
@@ -99,12 +103,12 @@ final class Door implements Service {
     /** One live call's stay in this node. It takes the handler's reply. */
     private final class LiveCall implements Consumer<Reply> {
         private final Call call;
-        private final Siding siding;
+        private final PendingQueue queue;
         private final Consumer<Reply> done;
 
-        LiveCall(Call call, Siding siding, Consumer<Reply> done) {
+        LiveCall(Call call, PendingQueue queue, Consumer<Reply> done) {
             this.call = call;
-            this.siding = siding;
+            this.queue = queue;
             this.done = done;
         }
 
@@ -129,7 +133,7 @@ final class Door implements Service {
         /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
         void holdOrRefuse(Cause ifFull) {
             Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
-            if (siding.hold(
+            if (queue.hold(
                     call.context().deadline(),
                     call.body().length,
                     () -> start(marked, this, node.loop().nanos()))) {

@@ -6,12 +6,12 @@ import java.util.stream.IntStream;
 /**
  * The stretch of another tier that one caller prefers for one shard.
  *
- * <p>The tier is a ring of length 1, cut into lanes, and the callers of a lane divide it without overlap. Gateways' lanes
+ * <p>The tier is a ring of length 1, cut into subsets, and the callers of a subset divide it without overlap. Gateways' subsets
  * work in {@link Shifts}, which fills their batches. Some hop must sort the calls by shard, and that one batches worst.
- * Where every machine runs gateways, pricing and ledgers, a lane is a machine's own nodes, and the sorting is left to the
- * hop to the store, which has to cross the network anyway. Otherwise the gateways sort, into lanes that they all share.
+ * Where every machine runs gateways, pricing and ledgers, a subset is a machine's own nodes, and the sorting is left to the
+ * hop to the store, which has to cross the network anyway. Otherwise the gateways sort, into subsets that they all share.
  */
-final class Lane {
+final class Subset {
     private static final int NEIGHBOURS = 3;
     private static final int FAR_DETOURS = 5;
 
@@ -35,56 +35,56 @@ final class Lane {
 
     private final List<Peer> ring;
     private final Part ofRing;
-    private final Part ofLane;
-    private final int lanesOfCaller;
+    private final Part ofSubset;
+    private final int subsetsOfCaller;
     private final Shifts shifts;
     private final int[] detours;
     private final boolean fillsMachine;
 
-    private Lane(List<Peer> ring, Part ofRing, Part ofLane, int lanesOfCaller, Shifts shifts, int onMachine) {
+    private Subset(List<Peer> ring, Part ofRing, Part ofSubset, int subsetsOfCaller, Shifts shifts, int onMachine) {
         this.ring = ring;
         this.ofRing = ofRing;
-        this.ofLane = ofLane;
-        this.lanesOfCaller = lanesOfCaller;
+        this.ofSubset = ofSubset;
+        this.subsetsOfCaller = subsetsOfCaller;
         this.shifts = shifts;
         this.detours = detours(ring.size(), onMachine);
         this.fillsMachine = onMachine >= NEIGHBOURS;
     }
 
-    private Lane(List<Peer> ring, Part ofRing, Part ofLane) {
-        this(ring, ofRing, ofLane, 1, Shifts.none(), 0);
+    private Subset(List<Peer> ring, Part ofRing, Part ofSubset) {
+        this(ring, ofRing, ofSubset, 1, Shifts.none(), 0);
     }
 
-    static Lane of(Roster roster, Peer self, Tier to, int shard) {
+    static Subset of(Roster roster, Peer self, Tier to, int shard) {
         if (to == Tier.STORE) {
-            return new Lane(roster.replicas(shard), Part.WHOLE, Part.START);
+            return new Subset(roster.replicas(shard), Part.WHOLE, Part.START);
         }
         if (to == self.tier()) {
             // Within a tier, everyone asks the same node about a shard.
-            return new Lane(roster.tier(to), Part.one(shard, roster.shards()), Part.START);
+            return new Subset(roster.tier(to), Part.one(shard, roster.shards()), Part.START);
         }
         List<Peer> ring = roster.ring(to);
         List<Peer> sharers = roster.tier(self.tier());
         Part ofRing = Part.WHOLE;
-        int lanes = 1;
+        int subsets = 1;
         if (roster.machinesAreSelfContained()) {
             List<Peer> local = beside(self, ring);
             sharers = beside(self, sharers);
             ofRing = new Part(ring.indexOf(local.getFirst()), local.size(), ring.size());
         } else if (self.tier() == Tier.GATEWAY) {
-            lanes = roster.lanes();
-            ofRing = Part.one(shard % lanes, lanes);
+            subsets = roster.subsets();
+            ofRing = Part.one(shard % subsets, subsets);
         }
         var shifts = self.tier() == Tier.GATEWAY
                 ? new Shifts(
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
                         self.machine().isLoopbackAddress())
                 : Shifts.none();
-        return new Lane(
+        return new Subset(
                 ring,
                 ofRing,
                 Part.heldBy(self, sharers),
-                lanes,
+                subsets,
                 shifts,
                 roster.machinesAreSelfContained() ? ofRing.count() : 0);
     }
@@ -121,12 +121,12 @@ final class Lane {
 
     /** @param ownCallsPerS this caller's calls to the whole tier; the others are taken to make as many */
     void carry(double ownCallsPerS) {
-        shifts.staffFor(ownCallsPerS * ofLane.of() / lanesOfCaller);
+        shifts.staffFor(ownCallsPerS * ofSubset.of() / subsetsOfCaller);
     }
 
     /** The place on the ring for a draw from 0 (inclusive) to 1. */
     int preferred(double draw, long wallMillis) {
-        double point = ofRing.at(shifts.onDuty(ofLane.at(draw), wallMillis));
+        double point = ofRing.at(shifts.onDuty(ofSubset.at(draw), wallMillis));
         return Math.min(ring.size() - 1, (int) (point * ring.size() + 1e-9));
     }
 
@@ -139,7 +139,7 @@ final class Lane {
     }
 
     /**
-     * The third choice lies beyond a lane that is all on one machine, which may be slow or cold as a whole. The far detours
+     * The third choice lies beyond a subset that is all on one machine, which may be slow or cold as a whole. The far detours
      * get round the loss of a run of nodes.
      */
     private static int[] detours(int ringSize, int onMachine) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.rpc;
 
+import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RateMeter;
 import java.time.Duration;
@@ -12,7 +13,7 @@ import java.util.Queue;
  * they would break the bound on amplification. So they go on in the place of retries, a few for each first
  * attempt that comes on time, and in the place of first attempts that stay away.
  */
-final class Siding {
+final class PendingQueue {
     /** A link that gains this much moves 1.5% of a second's traffic, on top of a full share of retries. */
     private static final long EARLY_NANOS = Duration.ofMillis(15).toNanos();
 
@@ -32,12 +33,15 @@ final class Siding {
     /** With no first attempt for this long there is no traffic to amplify, and a call leaves at every tick. */
     private static final long DESERTED_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** A call's context, its callbacks and its place in the queue, rounded up. */
+    static final int BYTES_BESIDE_BODY = 512;
+
     private static final Duration TICK = Duration.ofMillis(20);
 
     private record Held(Deadline deadline, int bodyBytes, Runnable start) {}
 
     private final Loop loop;
-    private final SidingRoom room;
+    private final ByteAllowance room;
     private final Queue<Held> waiting = new ArrayDeque<>();
     private final RateMeter firstAttempts;
     private long peakLateNanos;
@@ -50,7 +54,7 @@ final class Siding {
 
     private boolean ticking;
 
-    Siding(Loop loop, SidingRoom room) {
+    PendingQueue(Loop loop, ByteAllowance room) {
         this.loop = loop;
         this.room = room;
         this.firstAttempts = new RateMeter(loop.nanos());
@@ -71,9 +75,10 @@ final class Siding {
 
     /** Keeps a call for later, unless the node has no room for it. */
     boolean hold(Deadline deadline, int bodyBytes, Runnable start) {
-        if (!room.take(bodyBytes)) {
+        if (!room.fits(BYTES_BESIDE_BODY + bodyBytes, 1)) {
             return false;
         }
+        room.add(BYTES_BESIDE_BODY + bodyBytes);
         waiting.add(new Held(deadline, bodyBytes, start));
         if (!ticking) {
             ticking = true;
@@ -115,7 +120,7 @@ final class Siding {
 
     private void startNext() {
         Held next = waiting.remove();
-        room.giveBack(next.bodyBytes);
+        room.add(-BYTES_BESIDE_BODY - next.bodyBytes);
         next.start.run();
     }
 

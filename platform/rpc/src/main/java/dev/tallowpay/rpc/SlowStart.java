@@ -6,7 +6,7 @@ import java.time.Duration;
  * How many calls a peer that has yet to prove itself is trusted with at once. Its code and its caches may be cold, and a score would
  * show that only after a crowd of calls had waited there. So it starts with one, and earns more by answering promptly.
  */
-final class Probation {
+final class SlowStart {
     /** Under the queueing that a gateway allows for payments, so a cold peer does not get others' calls refused. */
     private static final long PROMPT_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -18,7 +18,7 @@ final class Probation {
     private final long began;
     private int promptAnswers;
 
-    Probation(long now) {
+    SlowStart(long now) {
         began = now;
     }
 
@@ -33,7 +33,7 @@ final class Probation {
         return promptAnswers == ANSWERS_TO_PASS || inFlight <= promptAnswers / ANSWERS_PER_CALL;
     }
 
-    /** After this a peer gets the calls of its own lane, however it has answered. Others' it must still earn. */
+    /** After this a peer gets the calls of its own subset, however it has answered. Others' it must still earn. */
     boolean isNew(long now) {
         return now - began < NEW_NANOS;
     }

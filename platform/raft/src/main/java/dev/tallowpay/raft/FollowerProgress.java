@@ -12,7 +12,7 @@ import java.util.List;
  * Nothing is resent on a timer: a gap makes the follower reject the next message, at worst a heartbeat,
  * and the feed then probes with empty messages until it finds where the logs agree.
  */
-final class Feed {
+final class FollowerProgress {
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final int WINDOW_BYTES = 1 << 20;
     private static final long RESPONSIVE_MILLIS = 150;
@@ -39,7 +39,7 @@ final class Feed {
     private boolean eligible;
     private long delayMicros;
 
-    Feed(Member member, int follower) {
+    FollowerProgress(Member member, int follower) {
         this.member = member;
         this.follower = follower;
         log = member.log();

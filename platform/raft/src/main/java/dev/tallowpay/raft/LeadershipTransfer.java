@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * or because the group's preferred leader is back. It stops serving, lets the heir catch up, and invites
  * it to stand, which takes a few round trips where a timeout would take 400 ms.
  */
-final class Succession {
+final class LeadershipTransfer {
     /** Both must be exceeded, so a disk or machine that is slow for all three moves nothing. */
     private static final long SLOW_MARGIN_MICROS = 25_000;
 
@@ -26,18 +26,18 @@ final class Succession {
     private static final long RETRY_MILLIS = 5_000;
 
     private final Member member;
-    private final List<Feed> feeds;
+    private final List<FollowerProgress> feeds;
 
     private long commitAtLastTick;
     private long notSlowAt;
     private long preferredUnfitAt;
     private long notBefore;
 
-    private @Nullable Feed heir;
+    private @Nullable FollowerProgress heir;
     private long giveUpAt;
     private boolean invited;
 
-    Succession(Member member, List<Feed> feeds) {
+    LeadershipTransfer(Member member, List<FollowerProgress> feeds) {
         this.member = member;
         this.feeds = feeds;
         notSlowAt = member.clock().millis();
@@ -57,14 +57,14 @@ final class Succession {
 
     /** For a leader that hears nobody. If they still hear it, this saves them waiting out a timeout. */
     void abdicate() {
-        feeds.stream().max(Comparator.comparingLong(Feed::match)).ifPresent(this::invite);
+        feeds.stream().max(Comparator.comparingLong(FollowerProgress::match)).ifPresent(this::invite);
     }
 
     void tick() {
         long now = member.clock().millis();
         long ownDelay = member.delayMicros();
-        Optional<Feed> faster = fittest().filter(feed -> muchSlower(ownDelay, feed.delayMicros()));
-        Optional<Feed> preferred = feeds.stream()
+        Optional<FollowerProgress> faster = fittest().filter(feed -> muchSlower(ownDelay, feed.delayMicros()));
+        Optional<FollowerProgress> preferred = feeds.stream()
                 .filter(feed -> feed.follower() == member.config().preferred())
                 .filter(feed -> feed.couldLead(commitAtLastTick))
                 .filter(feed -> feed.delayMicros() < ownDelay + SLOW_MARGIN_MICROS)
@@ -98,19 +98,19 @@ final class Succession {
         return ownMicros > SLOW_FACTOR * theirMicros + SLOW_MARGIN_MICROS;
     }
 
-    private Optional<Feed> fittest() {
+    private Optional<FollowerProgress> fittest() {
         return feeds.stream()
                 .filter(feed -> feed.couldLead(commitAtLastTick))
-                .min(Comparator.comparingLong(Feed::delayMicros));
+                .min(Comparator.comparingLong(FollowerProgress::delayMicros));
     }
 
-    private void begin(Feed feed) {
+    private void begin(FollowerProgress feed) {
         heir = feed;
         invited = false;
         giveUpAt = member.clock().millis() + GIVE_UP_MILLIS;
     }
 
-    private void invite(Feed feed) {
+    private void invite(FollowerProgress feed) {
         member.send(feed.follower(), Message.newBuilder().setHandover(Handover.getDefaultInstance()));
     }
 }

@@ -7,7 +7,7 @@ import java.time.Duration;
  * send, because a book that was filled before the silence cannot make way for them. It counts retries as they arrive,
  * whatever becomes of them. Not thread-safe.
  */
-final class Vacancies {
+final class RetryPermits {
     /** A caller who was told to come and has not by then has gone. */
     private static final long PROMISE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -26,7 +26,7 @@ final class Vacancies {
     private long promisedAt;
 
     /** @param servers how many servers share the allowance of a quiet edge */
-    Vacancies(Clock clock, int servers) {
+    RetryPermits(Clock clock, int servers) {
         this.clock = clock;
         arrivals = new RetryBudget(clock, servers);
         whenQuiet = new Trickle(1.0 / servers, Math.max(1, 4.0 / servers), clock.nanos());

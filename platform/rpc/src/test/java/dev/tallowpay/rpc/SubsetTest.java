@@ -17,7 +17,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
-class LaneTest {
+class SubsetTest {
     /** Its multiples are spread evenly between 0 and 1, in every shift. */
     private static final double GOLDEN_RATIO = 0.6180339887;
 
@@ -35,9 +35,9 @@ class LaneTest {
         assertEvenLoad(onOneMachine, Shifts.MAX_TEAM_ON_ONE_MACHINE, callsPerGateway);
     }
 
-    /** While a lane has spares, a team does the work of all its places, in equal parts. */
+    /** While a subset has spares, a team does the work of all its places, in equal parts. */
     @Property(seed = "36", tries = 60)
-    void noNodeOfALongLaneCarriesMoreThanItsShareOfATeam(
+    void noNodeOfALongSubsetCarriesMoreThanItsShareOfATeam(
             @ForAll @IntRange(min = 1, max = 40) int gateways,
             @ForAll @IntRange(min = 5, max = 160) int pricing,
             @ForAll @IntRange(min = 1, max = 12) int shards,
@@ -45,7 +45,7 @@ class LaneTest {
             @ForAll boolean oneMachine) {
         Roster roster = roster(gateways, pricing, shards, oneMachine ? InetAddress.getLoopbackAddress() : machine(0));
         int team = oneMachine ? Shifts.MAX_TEAM_ON_ONE_MACHINE : Shifts.MAX_TEAM;
-        double placesPerWorker = Math.max(1, (double) Math.ceilDiv(pricing, roster.lanes()) / team);
+        double placesPerWorker = Math.max(1, (double) Math.ceilDiv(pricing, roster.subsets()) / team);
 
         assertThat(Arrays.stream(loads(roster, callsPerGateway))).allMatch(load -> load < 1.04 * placesPerWorker);
     }
@@ -54,7 +54,7 @@ class LaneTest {
     void aDetourGetsRoundAnyRunOfNodesThatIsAMinority(
             @ForAll @IntRange(min = 3, max = 480) int pricing, @ForAll @IntRange(max = 479) int firstLost) {
         Roster roster = roster(1, pricing, 1);
-        int[] detours = Lane.of(roster, roster.tier(Tier.GATEWAY).getFirst(), Tier.PRICING, 0)
+        int[] detours = Subset.of(roster, roster.tier(Tier.GATEWAY).getFirst(), Tier.PRICING, 0)
                 .detours();
         assertThat(detours).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(8);
         assertThat(Arrays.stream(detours)).anyMatch(step -> Math.floorMod(step - firstLost, pricing) >= pricing / 2);
@@ -66,11 +66,11 @@ class LaneTest {
         Set<Integer> preferred = new HashSet<>();
         Set<Integer> atOneMoment = new HashSet<>();
         for (int shard = 0; shard < roster.shards(); shard++) {
-            Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).get(3), Tier.PRICING, shard);
-            atOneMoment.addAll(List.of(lane.preferred(0, 100), lane.preferred(0.999, 100)));
+            Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).get(3), Tier.PRICING, shard);
+            atOneMoment.addAll(List.of(subset.preferred(0, 100), subset.preferred(0.999, 100)));
             for (int millis = 0; millis < ROUND_MILLIS; millis++) {
-                preferred.addAll(List.of(lane.preferred(0, millis), lane.preferred(0.999, millis)));
-                assertThat(lane.nearest()).contains(lane.ring().get(lane.preferred(0.5, millis)));
+                preferred.addAll(List.of(subset.preferred(0, millis), subset.preferred(0.999, millis)));
+                assertThat(subset.nearest()).contains(subset.ring().get(subset.preferred(0.5, millis)));
             }
         }
         assertThat(preferred).hasSizeLessThanOrEqualTo(10 * Shifts.MAX_TEAM);
@@ -78,7 +78,7 @@ class LaneTest {
     }
 
     @Test
-    void atThePeakOneNodeOfALaneIsOnDutyAndMoreAsTheLoadGrows() {
+    void atThePeakOneNodeOfASubsetIsOnDutyAndMoreAsTheLoadGrows() {
         Roster roster = roster(40, 120, 10);
 
         assertThat(onDuty(roster, 2_000)).hasSize(1);
@@ -87,32 +87,32 @@ class LaneTest {
     }
 
     @Test
-    void aShortLaneUsesAllItsNodesAllTheTime() {
+    void aShortSubsetUsesAllItsNodesAllTheTime() {
         assertThat(onDuty(roster(2, 4, 2), 1)).containsOnly(0, 1);
     }
 
     @Test
-    void aLaneLongerThanATeamCallsInTheRestUnderLoad() {
+    void aSubsetLongerThanATeamCallsInTheRestUnderLoad() {
         Roster roster = roster(160, 480, 40);
         Set<Integer> used = new HashSet<>();
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
-            Lane lane = Lane.of(roster, gateway, Tier.PRICING, 0);
-            lane.carry(3_600);
-            IntStream.range(0, ROUND_MILLIS).forEach(millis -> used.add(lane.preferred(0.5, millis)));
+            Subset subset = Subset.of(roster, gateway, Tier.PRICING, 0);
+            subset.carry(3_600);
+            IntStream.range(0, ROUND_MILLIS).forEach(millis -> used.add(subset.preferred(0.5, millis)));
         }
 
         assertThat(used).hasSize(48);
     }
 
     @Test
-    void onOneMachineFourNodesOfALaneCarryThePeak() {
+    void onOneMachineFourNodesOfASubsetCarryThePeak() {
         Roster roster = roster(40, 120, 10, InetAddress.getLoopbackAddress());
-        Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).getLast(), Tier.PRICING, 1);
-        lane.carry(2_000);
+        Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).getLast(), Tier.PRICING, 1);
+        subset.carry(2_000);
 
-        assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> lane.preferred(0.5, millis)))
+        assertThat(IntStream.range(0, ROUND_MILLIS).map(millis -> subset.preferred(0.5, millis)))
                 .containsOnly(12, 13, 14, 15);
-        assertThat(IntStream.rangeClosed(12, 15).map(place -> lane.detour(place, 2)))
+        assertThat(IntStream.rangeClosed(12, 15).map(place -> subset.detour(place, 2)))
                 .as("where their calls spill to")
                 .containsOnly(12, 13, 14, 15);
     }
@@ -122,7 +122,7 @@ class LaneTest {
         Roster roster = roster(1, 120, 10);
 
         assertThat(roster.tier(Tier.PRICING))
-                .extracting(self -> Lane.of(roster, self, Tier.PRICING, 3).preferred(0.9, self.index()))
+                .extracting(self -> Subset.of(roster, self, Tier.PRICING, 3).preferred(0.9, self.index()))
                 .containsOnly(36);
     }
 
@@ -136,9 +136,9 @@ class LaneTest {
         Roster roster = roster(sizes, (_, index) -> machine(index % machines));
         for (Tier from : List.of(Tier.GATEWAY, Tier.PRICING)) {
             for (Peer caller : roster.tier(from)) {
-                Lane lane = Lane.of(roster, caller, from == Tier.GATEWAY ? Tier.PRICING : Tier.LEDGER, 1);
+                Subset subset = Subset.of(roster, caller, from == Tier.GATEWAY ? Tier.PRICING : Tier.LEDGER, 1);
                 assertThat(IntStream.range(0, ROUND_MILLIS)
-                                .mapToObj(draw -> lane.ring().get(lane.preferred(draw * GOLDEN_RATIO % 1, draw))))
+                                .mapToObj(draw -> subset.ring().get(subset.preferred(draw * GOLDEN_RATIO % 1, draw))))
                         .allMatch(peer -> peer.machine().equals(caller.machine()));
             }
         }
@@ -159,11 +159,11 @@ class LaneTest {
     @Test
     void theSecondChoiceIsOnTheSameMachineAndTheThirdOnTheNext() {
         Roster roster = roster(new int[] {40, 120, 60, 30}, (_, index) -> machine(index % 12));
-        Lane lane = Lane.of(roster, roster.tier(Tier.GATEWAY).get(5), Tier.PRICING, 0);
+        Subset subset = Subset.of(roster, roster.tier(Tier.GATEWAY).get(5), Tier.PRICING, 0);
 
-        assertThat(Arrays.stream(lane.detours())
+        assertThat(Arrays.stream(subset.detours())
                         .limit(3)
-                        .mapToObj(step -> lane.ring().get(lane.detour(lane.preferred(0, 0), step))))
+                        .mapToObj(step -> subset.ring().get(subset.detour(subset.preferred(0, 0), step))))
                 .extracting(Peer::machine)
                 .containsExactly(machine(5), machine(5), machine(6));
     }
@@ -174,12 +174,12 @@ class LaneTest {
                 roster(new int[] {4, 6, 6, 6}, (tier, index) -> machine(tier == Tier.GATEWAY ? 9 + index : index % 3));
 
         assertThat(roster.tier(Tier.GATEWAY))
-                .allMatch(self -> Lane.of(roster, self, Tier.PRICING, 1).preferred(0.5, 0) >= 3);
+                .allMatch(self -> Subset.of(roster, self, Tier.PRICING, 1).preferred(0.5, 0) >= 3);
     }
 
     private static void assertEvenLoad(Roster roster, int team, int callsPerGateway) {
-        // A lane that is longer than a team has spares, until the load calls for all of its nodes.
-        boolean spares = roster.tier(Tier.PRICING).size() > team * roster.lanes();
+        // A subset that is longer than a team has spares, until the load calls for all of its nodes.
+        boolean spares = roster.tier(Tier.PRICING).size() > team * roster.subsets();
         for (double load : loads(roster, spares ? Integer.MAX_VALUE : callsPerGateway)) {
             assertThat(load).isCloseTo(1, withinPercentage(4));
         }
@@ -190,10 +190,10 @@ class LaneTest {
         double[] calls = new double[roster.tier(Tier.PRICING).size()];
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
             for (int shard = 0; shard < roster.shards(); shard++) {
-                Lane lane = Lane.of(roster, gateway, Tier.PRICING, shard);
-                lane.carry(callsPerGateway);
+                Subset subset = Subset.of(roster, gateway, Tier.PRICING, shard);
+                subset.carry(callsPerGateway);
                 for (int draw = 0; draw < 8 * ROUND_MILLIS; draw++) {
-                    calls[lane.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
+                    calls[subset.preferred(draw * GOLDEN_RATIO % 1, draw)]++;
                 }
             }
         }
@@ -204,9 +204,9 @@ class LaneTest {
     private static Set<Integer> onDuty(Roster roster, int callsPerGateway) {
         Set<Integer> places = new HashSet<>();
         for (Peer gateway : roster.tier(Tier.GATEWAY)) {
-            Lane lane = Lane.of(roster, gateway, Tier.PRICING, 0);
-            lane.carry(callsPerGateway);
-            places.addAll(List.of(lane.preferred(0.01, 1234), lane.preferred(0.99, 1234)));
+            Subset subset = Subset.of(roster, gateway, Tier.PRICING, 0);
+            subset.carry(callsPerGateway);
+            places.addAll(List.of(subset.preferred(0.01, 1234), subset.preferred(0.99, 1234)));
         }
         return places;
     }

@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ProbationTest {
+class SlowStartTest {
     private static final long SLOW = Duration.ofMillis(200).toNanos();
 
-    private final Probation probation = new Probation(0);
+    private final SlowStart slowStart = new SlowStart(0);
 
     @Test
     void aPeerThatAnswersSlowlyKeepsToOneCallHoweverManyItAnswers() {
@@ -32,21 +32,21 @@ class ProbationTest {
         answer(2_000, 0);
         answer(100, SLOW);
 
-        assertThat(probation.allowsAnother(100_000)).isTrue();
+        assertThat(slowStart.allowsAnother(100_000)).isTrue();
     }
 
     @Test
     void timeAloneEarnsNothing() {
-        assertThat(probation.isNew(Duration.ofSeconds(10).toNanos())).isTrue();
-        assertThat(probation.isNew(Duration.ofMinutes(1).toNanos())).isFalse();
+        assertThat(slowStart.isNew(Duration.ofSeconds(10).toNanos())).isTrue();
+        assertThat(slowStart.isNew(Duration.ofMinutes(1).toNanos())).isFalse();
         assertThat(allowedAtOnce()).isEqualTo(1);
     }
 
     private void answer(int times, long excessNanos) {
-        IntStream.range(0, times).forEach(_ -> probation.answered(excessNanos));
+        IntStream.range(0, times).forEach(_ -> slowStart.answered(excessNanos));
     }
 
     private long allowedAtOnce() {
-        return IntStream.range(0, 1_000).filter(probation::allowsAnother).count();
+        return IntStream.range(0, 1_000).filter(slowStart::allowsAnother).count();
     }
 }

@@ -35,7 +35,7 @@ tiers are merged seldom, but that was not measured.
 
 ## Measured
 
-`small` and a paced generator on 12 cores, about 5,200 checkouts a second of 2 million shoppers; one run. Latency is from the planned time of sending, over the command's whole run.
+`small` and a paced generator on 12 cores, about 5,200 checkouts a second of 2 million shoppers; one run, on stored format 1. Latency is from the planned time of sending, over the command's whole run.
 
 | During | Took (s) | Fetched (MB) | Credits waited (ms) | Checkout p99 (ms) | Slowest (ms) | Failed |
 |---|--:|--:|--:|--:|--:|--:|
@@ -48,6 +48,10 @@ tiers are merged seldom, but that was not measured.
 | Both keys rotated and retired | 9.0 | | | 27.5 | 76 | 0 of 68,661 |
 
 The restore of all six replicas took 3.5 s. 753,696 checkouts had been acknowledged when the last backup was launched; the restored books held 764,580, and balanced.
+
+Interruptions were tried by hand on format 2, at 500 checkouts a second. With `backup` killed while it had checkpoints, and again while it was fetching, the earlier backup restored and
+balanced, and the checkpoints were gone half a minute later. A `restore` that was killed left a folder that `up` refused, and finished when repeated. With the source replica killed
+during the cut, `backup` finished from another. `books` and `backup` also ran at once.
 
 ## Limits
 

@@ -24,6 +24,7 @@ final class Format {
                     .setShard(id.number())
                     .setShards(id.shards())
                     .setArchive(empty)
+                    .setHeadsHashed(true)
                     .build();
         }
         ShardRecord record = ShardRecord.parseFrom(stored);

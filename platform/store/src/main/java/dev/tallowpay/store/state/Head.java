@@ -114,6 +114,10 @@ final class Head {
         changed = true;
     }
 
+    boolean isNew() {
+        return stored.getSerializedSize() == 0;
+    }
+
     boolean isChanged() {
         return changed;
     }

@@ -21,10 +21,12 @@ final class KeyHashes {
 
     private long count;
     private boolean whole;
+    private final boolean coversHeads;
 
     KeyHashes(Table table, ShardRecord stored) {
         this.table = table;
         whole = stored.getKeyHashesWholeAtIndex() == stored.getAppliedIndex();
+        coversHeads = whole && stored.getHeadsHashed();
         count = whole ? stored.getKeyHashes() : 0;
     }
 
@@ -37,6 +39,11 @@ final class KeyHashes {
     /** Whether no stored key's hash is missing. */
     boolean isWhole() {
         return whole;
+    }
+
+    /** Whether every stored head's hash is here too. */
+    boolean coversHeads() {
+        return coversHeads;
     }
 
     long count() {
@@ -77,7 +84,9 @@ final class KeyHashes {
         if (page.position() > 0) {
             writePage();
         }
-        record.setKeyHashes(count).setKeyHashesWholeAtIndex(whole ? record.getAppliedIndex() : 0);
+        record.setHeadsHashed(coversHeads)
+                .setKeyHashes(count)
+                .setKeyHashesWholeAtIndex(whole ? record.getAppliedIndex() : 0);
     }
 
     private void writePage() {

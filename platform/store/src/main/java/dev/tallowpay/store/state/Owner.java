@@ -93,7 +93,7 @@ final class Owner {
 
     void save() {
         if (head != null && head.isChanged()) {
-            storage.heads().put(key, head.toRecord());
+            storage.heads().put(key, head.toRecord(), head.isNew());
         }
     }
 }

@@ -15,14 +15,16 @@ record Storage(
         ShardKeyFilter archiveFilter) {
 
     static Storage of(ShardRecord stored, Table table, Archive archive, MemoryBudget budget, Arena memory) {
+        KeyHashes hashes = new KeyHashes(table, stored);
+        ShardKeyFilter tableFilter = new ShardKeyFilter(budget.keyFilterBytes(), memory);
         return new Storage(
                 stored,
                 table,
                 archive,
-                new Heads(table, new HeadCache(budget.cacheBytes(), HeadCache.HEAD_GRAIN, memory)),
+                new Heads(table, new HeadCache(budget.cacheBytes(), HeadCache.HEAD_GRAIN, memory), hashes, tableFilter),
                 new HeadCache(budget.cacheBytes(), Accounts.CACHE_GRAIN, memory),
-                new KeyHashes(table, stored),
-                new ShardKeyFilter(budget.keyFilterBytes(), memory),
+                hashes,
+                tableFilter,
                 new ShardKeyFilter(budget.keyFilterBytes(), memory));
     }
 }

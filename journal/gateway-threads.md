@@ -36,8 +36,10 @@ each, and neither is a verdict: the generator, on three cores, fell a second beh
 
 ## How it works
 
-- `IoLoops` reads its threads' CPU time five times a second. It spreads when the loop uses over 0.8 of a core, and gathers when all together use under 0.5. It goes by CPU time and not by delay, since a loop that
-  is starved of CPU would only lose by more threads. Helpers start when first needed, and sleep when they have no connection.
+- `IoLoops` reads its threads' CPU time five times a second. `Spreading` moves connections out when the loop uses over 0.8 of a core, and back when all together use no more than one. It goes by CPU time and not
+  by delay, since a loop that is starved of CPU would only lose by more threads. Helpers start when first needed, and sleep when they have no connection.
+- The first version counted its cores once, at the start, and gathered only below half a core. A gateway that is confined to one core later, or has a quota, would then pay for helpers for as long as it
+  was busy. Now it looks at its cores each time, and helpers that gain nothing are tried again after ever longer rests, up to 13 s. The figures above are of the first version.
 - A connection moves between two turns, with its requests in flight. Their answers are worded where they were read, and follow it.
 - A helper hands the node's loop a turn's attempts as one task. At eight batches ahead it stands still, so the excess waits in its sockets, where its age shows and it takes no heap.
 
@@ -47,3 +49,16 @@ each, and neither is a verdict: the generator, on three cores, fell a second beh
 - Pipelined HTTP/1.1 requests run one at a time, and each now waits for two crossings. Against the stub, six such connections fell from 78,000 a second to between 9,000 and 49,000. A served request waits for the tiers anyway;
   a pipeline of refusals does slow down.
 - Each helper has a third of the limits on connections and held bytes, so while connections move the whole can reach twice the limit.
+
+## `CatchUp` stays
+
+We hoped that cheaper refusals would make its stricter rule for a slow gateway needless, which would have removed seven of its twelve constants. Both gateways of `small` went through four faults of 4 s, on 9 + 3 cores
+of a crowded machine. Cells are refusal p99 in ms, and recovery in s.
+
+| | Rate | `freeze` | `cpu_starvation` | `drop` | `delay` | Verdict |
+|---|--:|---|---|---|---|---|
+| Without the rule | 51,000 | 47; 4.0 | 18; 0.1 | 22; 0.1 | 72; 0.1 | Pass. Its twin with the rule overloaded the machine, and was stopped |
+| With it | 47,000 | 138; 0.6 | 27; 0.1 | 89; 0.1 | 78; 0.1 | Void: the generator stalled |
+| Without it | 47,000 | 161; 2.6 | 83; 0.1 | 69; never | 73; never | Void, likewise |
+
+The runs are too noisy to prove that it is needed, but the only pair points that way, so it was kept. The 4.0 s of the first row were spent under the ceiling that follows a silence, with the gateways idle.

@@ -96,13 +96,14 @@ final class Connections {
         horizon.watch(true);
     }
 
-    /** Sends some connections to other loops, the most recently active first. */
-    void handOver(Supplier<Connections> targets) {
-        open.reversed().stream()
+    /** Sends some connections to other loops, the most recently active first. Returns whether more may be left. */
+    boolean handOver(Supplier<Connections> targets) {
+        List<Connection> leaving = open.reversed().stream()
                 .filter(Connection::canMove)
                 .limit(MAX_HANDED_OVER)
-                .toList()
-                .forEach(connection -> connection.moveTo(targets.get()));
+                .toList();
+        leaving.forEach(connection -> connection.moveTo(targets.get()));
+        return leaving.size() == MAX_HANDED_OVER;
     }
 
     void touch(Connection connection) {

@@ -1,9 +1,15 @@
 package dev.tallowpay.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tallowpay.rpc.HelperLoops;
 import dev.tallowpay.rpc.Loop;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +39,11 @@ final class IoLoops {
     private final ThreadMXBean cpu = ManagementFactory.getThreadMXBean();
     private final IoThreads threads;
     private final BiFunction<Loop, Integer, IoLoop> factory;
+    private final Spreading spreading;
     private final IoLoop home;
     private final List<IoLoop> all = new ArrayList<>();
     private volatile boolean spread;
+    private boolean moving;
     private boolean settled;
     private int placed;
     private long lookedAt;
@@ -45,6 +53,7 @@ final class IoLoops {
     IoLoops(Loop node, IoThreads threads, BiFunction<Loop, Integer, IoLoop> factory) {
         this.threads = threads;
         this.factory = factory;
+        this.spreading = new Spreading(threads, IoLoops::allowedCores);
         this.home = factory.apply(node, 1);
         all.add(home);
         if (threads.helpers() > 0) {
@@ -77,7 +86,6 @@ final class IoLoops {
         return spread ? threads.helpers() : 0;
     }
 
-    /** It goes by CPU time and not by delay: a loop that is starved of CPU would only lose by more threads. */
     private void look(Loop node) {
         if (settled) {
             return;
@@ -87,7 +95,7 @@ final class IoLoops {
         cpuNanos += used;
         lookedAt += elapsed;
         double load = (double) used / elapsed;
-        boolean wanted = spread ? load >= threads.gatherBelow() : load > threads.spreadAbove();
+        boolean wanted = spreading.wanted(load, moving);
         while (wanted && all.size() <= threads.helpers()) {
             Loop helper = HelperLoops.start(node, all.size(), HELPER_TURN_PAUSE);
             all.add(CompletableFuture.supplyAsync(() -> factory.apply(helper, threads.helpers()), helper)
@@ -95,10 +103,24 @@ final class IoLoops {
         }
         spread = wanted;
         if (spread) {
-            home.connections().handOver(() -> next().connections());
+            moving = home.connections().handOver(() -> next().connections());
         } else {
             all.subList(1, all.size())
                     .forEach(helper -> helper.run(own -> own.connections().handOver(home::connections)));
+        }
+    }
+
+    /** It can change at any time, and a node's JVM is told that it has one processor, to keep its own threads few. */
+    private static int allowedCores() {
+        String field = "Cpus_allowed:";
+        try {
+            return Files.readAllLines(Path.of("/proc/thread-self/status"), ISO_8859_1).stream()
+                    .filter(line -> line.startsWith(field))
+                    .map(line -> line.substring(field.length()).strip().replace(",", ""))
+                    .mapToInt(mask -> new BigInteger(mask, 16).bitCount())
+                    .sum();
+        } catch (IOException outOfDescriptors) {
+            return 1;
         }
     }
 

@@ -10,15 +10,16 @@ import java.time.Duration;
  * @param spreadAbove the load of the node's loop at which connections move to the helpers
  * @param gatherBelow the load of all the threads together at which they move back
  * @param period how often the load is looked at
+ * @param longestRest the most periods for which helpers are not tried again, when they keep gaining nothing
  */
-public record IoThreads(int helpers, double spreadAbove, double gatherBelow, Duration period) {
+public record IoThreads(int helpers, double spreadAbove, double gatherBelow, Duration period, int longestRest) {
     /** A request costs a helper two to three times what it costs the node's loop, so more would only wait for that. */
-    private static final int MAX_HELPERS = 3;
+    public static final IoThreads DEFAULT = upTo(3);
 
-    public static final IoThreads NONE = forCores(1);
+    public static final IoThreads NONE = upTo(0);
 
-    /** For a process that may run on this many cores. */
-    public static IoThreads forCores(int cores) {
-        return new IoThreads(Math.clamp(cores - 1, 0, MAX_HELPERS), 0.8, 0.5, Duration.ofMillis(200));
+    /** Helpers that do not get more than one core between them are all cost. */
+    public static IoThreads upTo(int helpers) {
+        return new IoThreads(helpers, 0.8, 1.05, Duration.ofMillis(200), 64);
     }
 }

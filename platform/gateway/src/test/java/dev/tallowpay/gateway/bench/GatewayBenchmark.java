@@ -71,8 +71,8 @@ public final class GatewayBenchmark {
     }
 
     private IoThreads ioThreads() {
-        IoThreads usual = IoThreads.forCores(1 + number("helpers", 0));
-        return options.contains("always") ? new IoThreads(usual.helpers(), -1, -1, usual.period()) : usual;
+        IoThreads usual = IoThreads.upTo(number("helpers", 0));
+        return options.contains("always") ? new IoThreads(usual.helpers(), -1, -1, usual.period(), 0) : usual;
     }
 
     private void measure(String loopName) throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Edge;
@@ -27,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,10 +39,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class IoThreadsTest {
     private static final Duration OFTEN = Duration.ofMillis(2);
-    private static final IoThreads ALWAYS = new IoThreads(3, -1, -1, OFTEN);
-    private static final IoThreads BACK_AND_FORTH = new IoThreads(3, -1, Double.MAX_VALUE, OFTEN);
+    private static final IoThreads ALWAYS = new IoThreads(3, -1, -1, OFTEN, 0);
+    private static final IoThreads BACK_AND_FORTH = new IoThreads(3, -1, Double.MAX_VALUE, OFTEN, 0);
 
     private final HeldEdge held = new HeldEdge();
+
+    @BeforeAll
+    static void needsTwoCores() {
+        assumeTrue(Runtime.getRuntime().availableProcessors() > 1, "helpers are not used on one core");
+    }
 
     /** Answers a millisecond later, so that requests are in flight whenever a connection moves. */
     private static final class LaggingEdge implements Edge {
@@ -169,7 +176,7 @@ class IoThreadsTest {
 
     @Test
     void anIdleGatewayStartsNoHelpers() throws Exception {
-        try (TestGateway gateway = new TestGateway(held, HttpLimits.DEFAULT, IoThreads.forCores(8), null)) {
+        try (TestGateway gateway = new TestGateway(held, HttpLimits.DEFAULT, IoThreads.DEFAULT, null)) {
             Thread.sleep(3 * IoThreads.NONE.period().toMillis());
 
             assertThat(gateway.ioThreads()).isZero();

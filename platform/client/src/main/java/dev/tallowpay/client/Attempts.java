@@ -50,7 +50,7 @@ final class Attempts<T> {
         result.whenComplete((ended, failure) -> sent.cancel(true));
         CompletableFuture<Survey> survey = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
-                .execute(surveyIfSilent(sent, survey));
+                .execute(surveyIfSilent(sent, departure, now, survey));
         // The timeout of HttpRequest does not cover the body, and can be reported as a failure to connect.
         sent.copy()
                 .orTimeout(
@@ -72,10 +72,12 @@ final class Attempts<T> {
      * An answer is also overdue when a tier behind the gateway has stalled, and then a fleet of devices must not
      * start shaking hands with other gateways. So the device's own gateway is checked first.
      */
-    private Runnable surveyIfSilent(CompletableFuture<?> sent, CompletableFuture<Survey> survey) {
+    private Runnable surveyIfSilent(
+            CompletableFuture<?> sent, Departure departure, long sentAt, CompletableFuture<Survey> survey) {
         int own = intention.gateway();
+        boolean mayBeHeld = intention.expectsToWait(sentAt);
         return () -> {
-            if (!sent.isDone()) {
+            if (!sent.isDone() && !(mayBeHeld && departure.connected())) {
                 gateways.replies(own).thenAccept(replied -> {
                     if (!replied) {
                         gateways.surveyAround(own).thenAccept(survey::complete);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gateways all of them, such as {@code https://gateway-0.example:8443}
  * @param token asked for each attempt, so that it can be renewed
- * @param budget each attempt's deadline; 2 s by default, and the gateway cuts it to 30 s
+ * @param budget each attempt's deadline; the gateway cuts it to 30 s. Over 11 s, the attempt waits out a stall at the gateway. The
+ *     default of 21 s covers a stall of 10 s and its queue, and leaves 9 s of patience to give up on a gateway that is gone
  * @param patience how long one call may take, retries included; 30 s by default
  * @param tls for a cluster with an authority of its own; null for the JVM's default trust
  */
@@ -39,7 +40,7 @@ public record ClientSettings(
     }
 
     public static ClientSettings of(List<URI> gateways, Supplier<String> token) {
-        return new ClientSettings(gateways, token, Duration.ofSeconds(2), Duration.ofSeconds(30), null);
+        return new ClientSettings(gateways, token, Duration.ofSeconds(21), Duration.ofSeconds(30), null);
     }
 
     public ClientSettings withBudget(Duration other) {

@@ -21,6 +21,11 @@ final class Departure implements BodyPublisher {
         this.tooLate = tooLate;
     }
 
+    /** Whether the request has had a connection to leave on. */
+    synchronized boolean connected() {
+        return decided;
+    }
+
     /** If so, nothing was sent. */
     synchronized boolean calledOff() {
         return calledOff;

@@ -1,6 +1,8 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.WaitQueue;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -88,6 +90,14 @@ public final class Intention {
     /** The {@code Deadline-Ms} header of an attempt that is sent now. */
     public long deadlineMillis(long now) {
         return Math.min(TimeUnit.NANOSECONDS.toMillis(budgetNanos), patienceMillis(now));
+    }
+
+    /**
+     * Whether an attempt that is sent now may be held at its gateway through a stall. Then a late answer is no sign of
+     * silence, and a survey would cost a handshake for every caller who waits.
+     */
+    public boolean expectsToWait(long now) {
+        return WaitQueue.outlastsStall(new Deadline(now + TimeUnit.MILLISECONDS.toNanos(deadlineMillis(now))), now);
     }
 
     /** The {@code Patience-Ms} header of an attempt that is sent now. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class TallowpayClientTest {
@@ -29,7 +30,8 @@ class TallowpayClientTest {
     /** Starts at the first gateway, and after silence waits for the given time. */
     private static TallowpayClient client(Duration afterSilence, URI... gateways) {
         Random rigged = rigged(afterSilence);
-        return new TallowpayClient(new Gateways(ClientSettings.of(List.of(gateways), () -> "token"), () -> rigged));
+        return new TallowpayClient(new Gateways(
+                ClientSettings.of(List.of(gateways), () -> "token").withBudget(Duration.ofSeconds(2)), () -> rigged));
     }
 
     private static Random rigged(Duration afterSilence) {
@@ -172,6 +174,23 @@ class TallowpayClientTest {
             assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
             assertThat(other.greetings).as("at most a question for room").hasSizeLessThan(2);
             assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
+        }
+    }
+
+    @Test
+    void byDefaultACallWaitsAtItsGatewayAndGreetsNobodyMeanwhile() throws Exception {
+        try (ScriptedGateway holding = new ScriptedGateway(SAY_NOTHING);
+                ScriptedGateway other = new ScriptedGateway()) {
+            Random rigged = rigged(Duration.ZERO);
+            var settings = ClientSettings.of(List.of(holding.url(), other.url()), () -> "token");
+            var payment = new TallowpayClient(new Gateways(settings, () -> rigged))
+                    .checkout(BASKET, 2598)
+                    .sendAsync();
+
+            assertThatThrownBy(() -> payment.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(holding.requests.get(0).headers()).containsEntry("Deadline-Ms", "21000");
+            assertThat(other.greetings).isEmpty();
+            payment.cancel(true);
         }
     }
 

@@ -56,9 +56,15 @@ final class OurRetrying implements Retrying {
                 .with(Header.RETRY_TICKET, intention.ticket());
     }
 
+    /** An attempt that expects to wait is surveyed only for its timeout. The client does so after it, and this just before. */
     @Override
-    public boolean surveys() {
-        return surveys;
+    public long overdueNanos(long now) {
+        if (!surveys) {
+            return Long.MAX_VALUE;
+        }
+        return intention.expectsToWait(now)
+                ? intention.timeoutNanos(now) - Survey.REPLY_WITHIN_NANOS
+                : Survey.OVERDUE_NANOS;
     }
 
     @Override
@@ -101,9 +107,9 @@ final class OurRetrying implements Retrying {
     /** The client goes by its survey once that has had its time. */
     @Override
     public boolean disconnected(long ageNanos, long now) {
-        return ageNanos < Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS
-                ? intention.disconnected(ageNanos, now, lane.random)
-                : silent(now);
+        boolean surveyed = ageNanos >= Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS
+                && !intention.expectsToWait(now - ageNanos);
+        return surveyed ? silent(now) : intention.disconnected(ageNanos, now, lane.random);
     }
 
     @Override

@@ -19,9 +19,9 @@ interface Retrying {
 
     void addHeaders(Outgoing request, long now);
 
-    /** Whether to call {@link #overdue} when an answer is late. */
-    default boolean surveys() {
-        return false;
+    /** How long after an attempt that is sent now to call {@link #overdue}, if it has not timed out by then. */
+    default long overdueNanos(long now) {
+        return Long.MAX_VALUE;
     }
 
     default void overdue(long now) {}

@@ -3,7 +3,6 @@ package dev.tallowpay.harness.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tallowpay.client.Survey;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.FeedPage.Event;
 import dev.tallowpay.harness.history.Kind;
@@ -104,8 +103,9 @@ final class Send extends Timers.Timer implements Exchange {
         timeoutAt = leftAt
                 + call.retrying.timeoutNanos(leftAt)
                 - 2 * link().latency().toNanos();
-        if (reason == Reason.CLIENT && call.retrying.surveys() && leftAt + Survey.OVERDUE_NANOS < timeoutAt) {
-            await(Waiting.UNTIL_OVERDUE, leftAt + Survey.OVERDUE_NANOS);
+        long overdueNanos = reason == Reason.CLIENT ? call.retrying.overdueNanos(leftAt) : Long.MAX_VALUE;
+        if (overdueNanos < timeoutAt - leftAt) {
+            await(Waiting.UNTIL_OVERDUE, leftAt + overdueNanos);
         } else {
             await(Waiting.UNTIL_TIMEOUT, timeoutAt);
         }

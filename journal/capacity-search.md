@@ -28,3 +28,29 @@ lie 8% and 10% apart. But the old one's lay 9% apart here, so these runs are too
 four unlucky trials now cost 15%, where they cost 40%.
 
 More trials near the limit also give luck more chances, so the figure leans high. A drill at 85% of it is the harder for that.
+
+## Walking up again
+
+Three runs of 0.3.0 on one quiet machine gave 142,000, 155,000 and 56,000. Both the cluster and the search stumbled, but only the search made it last. The logs of those runs were not kept, so this rests on
+the code and on later runs. A cluster is slow for a while after a preload or an overloaded trial: in the first two trials, at 2,000 and 4,000 a second, p99 is 48 to 77 ms and about nine cores are busy, probably compiling. The search
+only ever stepped down, and after four slow short trials it started from 60% or less. So whatever spell it met became its answer.
+
+| Option | What came of it |
+|---|---|
+| Rest until the nodes are idle before each trial | Not built. Gateways take a silence for an outage, and a real cluster gets no rest. |
+| The median of three searches | Not built: three times as slow. |
+| **Down until a rate is held, then up until two fresh misses** | Kept. The rule about 60% went. In `CapacitySearchTest`, ten slow trials in a row at any point now cost under 6%. |
+
+`compact` on a quiet 32-core AMD EPYC (24 cores for the nodes, 8 for the generator), 2 million shoppers and 1 million products, without the start-up cache, stopped before the final read:
+
+| Run | Held, a second | p99 | CPU-us a checkout | Start, preload and search |
+|---|--:|--:|--:|--:|
+| 1 | 278,900 | 35 ms | 66 | 133 s |
+| 2 | 296,000 | 33 ms | 65 | 121 s |
+| 3 | 317,500 | 40 ms | 61 | 118 s |
+
+The highest is 14% above the lowest, which is barely within the 15% that was wanted. What remains is the cluster's: from 290,000 to 350,000 nearly every request is answered, and p99 falls on either side of 50 ms.
+The walk up gained one step in the first run and none in the others, so these runs met no long spell and do not test that part. The store and the gateway are also not those of 0.3.0.
+On 12 cores of a machine that others kept busy, with the store of 0.3.0, one search held only 13,300 of the 20,000 or more that it could carry. No search can mend that.
+
+`compact`'s layout was not chosen anew. At capacity its nodes use about 19 of their 24 cores, so no one tier leaves the others idle.

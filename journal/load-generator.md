@@ -21,3 +21,32 @@ above 80,000/s were not tried against a cluster that could carry them.
 | 20,000 open files with 250 nodes on a full machine. | Slow gateways made connections look quiet or full, so more were opened, which slowed everything further: a metastable loop in the harness itself. | About 2,000 connections, plus ten replacements for each loop and gateway; idle ones are closed. |
 | The gateway tier saw 1.27x as a partition healed. | Requests waited up to 250 ms for a replacement dial, and left together. | After 20 ms they go down the old connection, and are lost like a real device's. |
 | Inner tiers saw 1.8x after the same partition. | The product: TCP resent requests that their callers had abandoned, and they looked like first attempts. | Fixed in the gateway, whose hold on surges now covers first attempts. |
+
+## What an attempt costs
+
+**Roofline.** One HMAC (0.4 us), writing 600 bytes and reading 200 (0.5), the kernel's copies (0.5), three cache misses and the history (0.5): about 2 CPU-us, by estimate. **It was missed by a factor of four.**
+
+`bench/generator` has nothing behind the gateway. At 100,000 attempts a second on two loops, CPU-us an attempt for the whole process:
+
+| | Before | After |
+|---|---|---|
+| Quiet machine, answers 201 | 8.5, 9.0 (a third run did not end in time) | 8.8, 7.5, 7.7 |
+| Quiet machine, answers 429 | 7.1, 7.4 (likewise) | 7.5, 6.0, 6.1 |
+| Own cores on a busy machine, answers 201 | 12.6, 13.8, 13.9 | 11.2, 11.6, 11.3 |
+| Bytes allocated | 6,550 | 2,650 |
+
+"After" words requests in place, signs tokens into them, feeds one JSON parser, and avoids some cache misses. The changes were not timed one by one. I had blamed allocation; it fell by 60%, and the time by about 15%.
+The profile is flat: a quarter is the kernel's wake-ups, and the largest other samples fall on the first touch of each object after a sleep. So the cost depends more on the rate and the neighbours than on the code:
+on the busy machine it was 11 at 100,000 a second and 8.9 at 250,000. The next step would be no objects at all for a call, in arrays indexed by stream.
+
+| Also tried, on the quiet machine | CPU-us | Why not |
+|---|---|---|
+| Compact object headers | 8.2, 9.4, 7.6 | No gain. |
+| C2's usual pruning of branches | 8.1, 7.2, 7.8 | No clear gain, and it compiles again at the first fault. |
+| G1 with huge pages | 7.3, 7.2, 7.2 | With callers waiting, its median pause was 30 ms and its longest 300. |
+
+**In an overload** millions of callers wait to retry, and the collector took 40% of the generator. Timers in arrays instead of a linked list, and attempts kept as bytes, took a waiting workload from 17.0 to 15.3 CPU-us
+(one pair of 35 s on a busy machine; two pairs of 4 s showed nothing). No setting of ZGC's tenuring, compaction or threads, nor Shenandoah, gave under 14.
+
+**Cores of its own.** At 8 CPU-us against the cluster's 65, a quarter of the cores offers more than the rest can serve: the generator first lagged at 457,000 a second on 8 cores, but for one cold trial at 256,000. At three times capacity a quarter
+voided a run, so such scenarios get three eighths, and measure their capacity on the same split.

@@ -26,15 +26,24 @@ public final class NoKeyCheck extends ProductWithAFlaw {
 
     private Call withFreshKey(Call call) {
         StoreRequest request = call.as(StoreRequest.parser());
-        OnceKey once = request.getTransaction().getOnce();
+        boolean transfer = request.hasTransfer();
+        OnceKey once = transfer
+                ? request.getTransfer().getOnce()
+                : request.getTransaction().getOnce();
+        String owner = transfer
+                ? request.getTransfer().getCredit().getPayer()
+                : request.getTransaction().getOwner();
         if (seen.size() == REMEMBERED_KEYS) {
             seen.removeFirst();
         }
-        if (once.getKey().isEmpty() || seen.add(request.getTransaction().getOwner() + " " + once.getKey())) {
+        if (once.getKey().isEmpty() || seen.add(owner + " " + once.getKey())) {
             return call;
         }
         StoreRequest.Builder renamed = request.toBuilder();
-        renamed.getTransactionBuilder().getOnceBuilder().setKey("again-" + once.getRequestId());
+        (transfer
+                        ? renamed.getTransferBuilder().getOnceBuilder()
+                        : renamed.getTransactionBuilder().getOnceBuilder())
+                .setKey("again-" + once.getRequestId());
         return new Call(call.context(), call.shard(), renamed.build().toByteArray());
     }
 }

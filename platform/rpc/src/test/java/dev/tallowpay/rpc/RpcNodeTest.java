@@ -236,7 +236,6 @@ class RpcNodeTest {
                 .isEqualTo(new Reply.Unknown(Cause.UNAVAILABLE));
         assertThat(call(gateway)).isInstanceOf(Reply.Refused.class);
         pricing.close();
-        pricing.close(); // On its own loop it could not wait for the port to be free.
         serve(cluster.start(Tier.PRICING, 0), ECHO);
         awaitAnswer();
     }

@@ -46,7 +46,7 @@ public final class Gate {
             return shut;
         }
         boolean heavy = fairShare.isHeavy(claim, limit.current());
-        if (heavy && !inStall && fairShare.refusesHeavy(inFlight)) {
+        if (heavy && !inStall && (claim.scarce() || fairShare.refusesHeavy(inFlight))) {
             return Admission.Refusal.UNFAIR;
         }
         if (shut != null) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.admission;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.overload.ByteAllowance;
+import dev.tallowpay.overload.InputQueue;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RefusedKeys;
 import dev.tallowpay.overload.StaleWorkFilter;
@@ -40,6 +41,7 @@ public final class CoordinatedEdge implements Edge {
     private final Reception reception;
     private final RefusalCopy copy;
     private final Map<Flow, FlowAdmission> flows = new EnumMap<>(Flow.class);
+    private final InputQueue input = new InputQueue();
     private final StaleWorkFilter staleWork;
 
     public CoordinatedEdge(Node node, EdgeSettings settings) {
@@ -128,7 +130,7 @@ public final class CoordinatedEdge implements Edge {
         long now = loop.nanos();
         clock.stopAt(now);
         FlowAdmission flow = requireNonNull(flows.get(head.flow()));
-        Job job = Job.of(attempt, flow.recognise(head), done);
+        Job job = Job.of(attempt, flow.recognise(head), input.isBehind(now - head.arrivedAt(), now), done);
         if (head.workDeadline().expiredAt(now)) {
             flow.refuse(job, Cause.EXPIRED);
         } else if (staleWork.shouldDrop(now - head.arrivedAt())) {

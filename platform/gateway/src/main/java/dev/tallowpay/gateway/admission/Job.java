@@ -28,9 +28,9 @@ record Job(
 
     private static final int LINES_PER_WEIGHT = 16;
 
-    static Job of(Attempt attempt, Visit visit, Consumer<Verdict> done) {
+    static Job of(Attempt attempt, Visit visit, boolean behind, Consumer<Verdict> done) {
         Head head = attempt.head();
-        var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT);
+        var claim = new Claim(head.caller(), attempt.tenant(), 1 + attempt.lines() / LINES_PER_WEIGHT, behind);
         return new Job(head, visit, claim, attempt.trace(), attempt.body(), attempt.cancellation(), done, false);
     }
 

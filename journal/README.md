@@ -65,6 +65,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 ## Stored state
 
+- [A payment is one record](payment-journal.md): format 2, its journal and its indexes.
 - [Checkout rows](checkout-rows.md): what a checkout writes. *Superseded by format 2.*
 - [Owner heads](owner-heads.md): one cached record for each owner.
 - [The write buffer](write-buffer.md): in place of RocksDB's memtable.

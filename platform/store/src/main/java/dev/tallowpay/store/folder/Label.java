@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The file in which a log or a state says whose it is, in lines such as {@code shard 2}. */
 record Label(List<String> lines) {
     private static final String NAME = "identity";
+    private static final Pattern WHOLE = Pattern.compile("cluster \\p{XDigit}{16}\nshard \\d+\n(replica \\d\n)?");
 
     /** A state names no replica, because it travels as a snapshot. */
     static Label ofState(Seat seat) {
@@ -36,13 +38,14 @@ record Label(List<String> lines) {
         if (!isOn(folder)) {
             return;
         }
-        List<String> found = Files.readAllLines(folder.resolve(NAME), ISO_8859_1);
+        String text = Files.readString(folder.resolve(NAME), ISO_8859_1);
+        List<String> found = text.lines().toList();
+        if (!WHOLE.matcher(text).matches() || found.size() != lines.size()) {
+            throw new DamagedFolderException(folder.resolve(NAME) + " is not a whole label");
+        }
         for (int i = 0; i < lines.size(); i++) {
             String own = lines.get(i);
             String kind = own.substring(0, own.indexOf(' '));
-            if (i >= found.size() || !found.get(i).matches(kind + " \\p{XDigit}+")) {
-                throw new DamagedFolderException(folder.resolve(NAME) + " does not name a " + kind);
-            }
             if (!found.get(i).equals(own)) {
                 throw new ForeignFolderException("%s is of another %s: it belongs to %s, and this is %s"
                         .formatted(folder, kind, found.get(i), own));

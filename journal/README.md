@@ -47,7 +47,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 ## Pricing, the ledger and links
 
-- [Lanes and turns](lanes-and-turns.md): one loop a node, and subsets of peers.
+- [Lanes and turns](lanes-and-turns.md): one loop a node, and subsets of peers. *Its fixed pause is superseded by [batching](batching.md).*
 - [Flat calls](flat-calls.md): requests read in place, and what a lambda, a clock reading and huge pages cost.
 - [Shifts](shifts.md): who in a subset does the work.
 - [The catalog copy](catalog-copy.md): how a pricing node gets its prices.
@@ -60,23 +60,29 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The rejoin rule](rejoin-rule.md): a replica asks both peers.
 - [Data identity](data-identity.md): foreign and damaged folders.
 - [Leader failure](leader-failure.md): replacing a leader only when it helps.
-- [Round spacing](round-spacing.md): batching by load.
+- [Round spacing](round-spacing.md): batching by load. *Partly superseded by [batching](batching.md).*
 - [Batching](batching.md): following how short CPU is, and cheaper syncs.
 
 ## Stored state
 
 - [A payment is one record](payment-journal.md): format 2, its journal and its indexes.
-- [Checkout rows](checkout-rows.md): what a checkout writes. *Superseded by format 2.*
-- [Owner heads](owner-heads.md): one cached record for each owner.
+- [Checkout rows](checkout-rows.md): what a checkout writes. *Superseded by [the payment journal](payment-journal.md).*
+- [Owner heads](owner-heads.md): one cached record for each owner. *For accounts, superseded by [the payment journal](payment-journal.md).*
 - [The write buffer](write-buffer.md): in place of RocksDB's memtable.
 - [Key search](key-search.md): finding that a key is new.
 - [Key hashes](key-hashes.md): filling the filter at a start.
 - [A full store](full-store.md): keeping it as quick as an empty one.
 - [Bulky answers](bulky-answers.md): bounding answers too.
 
-## Processes and cold starts
+## Operation
 
 - [Process control](process-control.md): a folder, and no supervisor.
+- [Cluster folders](cluster-folders.md): copied, edited and mixed ones.
+- [Backup](backup.md): one cut across all shards.
+- [Key rotation](key-rotation.md): replacing keys without an outage.
+
+## JVMs and cold starts
+
 - [JVM footprint](jvm-footprint.md): a thousand JVMs on one machine.
 - [The first fault](first-fault.md): the compiler must have seen one before.
 - [Compiling](compiling.md): less, and from a real profile.

@@ -45,8 +45,23 @@ Pipelined HTTP/1.1 went from 13.5, 12.2, 14.5 to 10.0, 10.2, 9.7. Netty's decode
 
 "Before" already has the checks of [same-meaning.md](same-meaning.md), and the older figure of 5.7 in [own-http2.md](own-http2.md) was taken without the nodes' flags, so neither compares with 0.3.0's own.
 
+## In a cluster, the aim of 7 was missed
+
+`small` at 55,000 checkouts a second on twelve cores of a crowded machine, the two builds in turn. The gateways' figure is their processes' CPU over ten seconds, recording and compiling included. The later build has
+all the other tiers' changes too, and gives the generator three of the cores.
+
+| | Gateways, CPU-µs | All nodes | p50, ms |
+|---|---|---|---|
+| 0.3.0 | 22.9, 22.8 | 160, 155 | 24, 23 |
+| With the changes above | 20.4, 20.3 | 125, 118 | 10, 11 |
+
+So halving the benchmark's figure took only a tenth off the process. The two are not batched alike: turns now pause only under pressure, which is what halved the latency. In a profile at 40,000 a second, system calls
+and wake-ups were 29% of the loop (half of that the sends to pricing), and admission, links and routes about a fifth. The compilers added 8%. No Java method had over 1.5%. What is left is a matter of batch size and of cold caches,
+which a benchmark with batches of 200 does not show. The gateway's cost at capacity, where batches are full, was not measured apart.
+
 ## Wrong guesses
 
+- We took the benchmark for a model of the process. It is one of the code only.
 - We expected JSON to be the largest gain. Loops over single characters were as large: nodes run without loop unrolling, and the trap limits that keep
   [the first fault](first-fault.md) cheap also turn off some of the compiler's intrinsics. With them a lambda that captures is a call into the JVM.
 - Netty's `IntObjectHashMap` looked like a free replacement for a `HashMap` of streams. It places keys by their low bits and scans to the next gap on removal, so ids in a row need scrambling first.

@@ -40,7 +40,7 @@ and with all of it, capacity keeps them 78% busy. A first ramp from 50% to 80% l
 | Fixed (`turn_pause: 500us`) | 171,600; 54.5 | 15.3, 26.6; 65 | |
 | Ramp from 70% to 90% | 166,900; 60.0 | 4.8, 14.6; 101 | 4.2, 12.0; 169 |
 
-The second row batches too little at capacity, so the shipped ramp is 62% to 78%. That was chosen between these rows.
+The second row batches too little at capacity, so the shipped ramp is 62% to 78%. That was chosen between these rows, and has had one run: at 80,000/s on 9 cores, beside other work, p50 was 4.3 ms and p99 25.6, at 59 CPU-us. Its capacity was not measured here.
 
 The price is plain in the table: below capacity a cluster now uses CPU that would have been idle, so CPU per request means something only at capacity, and an autoscaler should follow demand and not CPU.
 A topology that sets `turn_pause` to 0.5 ms or more keeps the fixed batching. `tallowpay` and `thousand` do, since a thousand nodes that each read `/proc/stat` would use a core for it.
@@ -75,6 +75,11 @@ Opening a full log (270 MB, 524,000 entries, in the page cache) takes a cold pro
 | Load | Goodput back at 90% after | |
 |---|--:|---|
 | 19,000/s, on a crowded machine | 3.2 s | Replaying the log took each replica about 1 CPU-second, and applying then cost 1.3 to 1.5 times as much for over 10 s |
+| 80,000/s on 9 cores, about 65% of capacity by the figure for 12 | 6.2 s | Writes resumed within 3 s of the launch |
 | 142,000/s, 85% of capacity, first ramp | **24.7 s** | A replica led 0.2 s after it had started. The host was taking CPU from the machine in this run |
 
 The aim at 85% was 5 s, and the promise is 15. At that load the permitted retries alone fill the cluster, and a cold one has less than its full capacity.
+
+We expected the compiler to be the cause. In the second run it was done 3 s after writes resumed, yet applying a checkout, 3.7 us a replica before the kill, then cost 10.6, and still 6.5 after 19 s. That fits the
+[empty cache of accounts](payment-journal.md): each of 2 million shoppers costs a read of the index and one of the journal when first seen. The next step is to fill that cache in the background at a start. It is not built:
+the cache belongs to the apply thread, and a stale entry would be a wrong balance.

@@ -37,7 +37,8 @@ def _options() -> argparse.Namespace:
         "--callers",
         choices=CALLERS,
         default="plain",
-        help="varied also speak HTTP/2; library all follow docs/client.md; "
+        help="varied also speak HTTP/2; library all follow docs/client.md, with a budget of 2 s; "
+        "patient do so with its default; "
         "mixed also wait, hang up and obey Retry-After (default plain)",
     )
     add("--old-keys", action="store_true", help="send millions of keys, and each of them again")

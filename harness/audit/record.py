@@ -13,6 +13,8 @@ Json = dict[str, Any]
 WRITES = frozenset({"checkout", "refund", "top_up", "cart_add", "cart_remove", "price"})
 BUSY_STATUSES = frozenset({429, 503, 504})
 SILENT = 0
+# An attempt with a longer deadline may wait at the gateway.
+WAITS_OVER_S = 11
 
 
 class Manner(StrEnum):
@@ -21,7 +23,7 @@ class Manner(StrEnum):
     POLITE = auto()
     # Behind a balancer, so that its tickets reach any gateway.
     ROAMING = auto()
-    # Gives each attempt all of its patience.
+    # With the client's default budget, which waits out a stall.
     PATIENT = auto()
     # Marks nothing, ignores hints, and retries every second.
     STOCK = auto()

@@ -8,9 +8,10 @@ from audit.checks.deadlines import blocks
 from audit.checks.finding import Finding
 from audit.checks.history import History, PlayedRound
 from audit.checks.keys import Keys
-from audit.record import SILENT, WRITES, Attempt, Call, Fault, Manner
+from audit.record import SILENT, WAITS_OVER_S, WRITES, Attempt, Call, Fault, Manner
 
-WAITS_OVER_S = 11
+# A backlog takes this many times its stall to clear.
+CLEARING = 7
 LEAST_SERVED = 0.99
 LEAST_LET_IN = 0.9
 # A gateway takes a moment to notice a stall, and then goes on sending a few requests as probes.
@@ -34,11 +35,22 @@ def _alone(history: History, fault: Fault) -> bool:
     return fault.kind in _TIER_STALLS and sum(f.round == fault.round for f in history.faults) == 1
 
 
+def _longest_wait_s(history: History, attempt: Attempt) -> float:
+    """A deadline must also cover the queue ahead, which is no longer than the recent faults."""
+    recent = (f for f in history.faults if f.start < attempt.sent)
+    spans = ((min(f.end, attempt.sent) - f.start, attempt.sent - f.end) for f in recent)
+    return WAITS_OVER_S + sum(length for length, ago in spans if ago < CLEARING * length)
+
+
 def served_after_waiting(history: History) -> Finding:
     finding = Finding("a long deadline outlasts a stall", "stalls")
     shares = []
     for fault in (fault for fault in history.faults if _alone(history, fault)):
-        waiters = [(call, a) for call, a in _stalled(history, fault) if not call.abandoned]
+        waiters = [
+            (call, attempt)
+            for call, attempt in _stalled(history, fault)
+            if not call.abandoned and attempt.deadline_s > _longest_wait_s(history, attempt)
+        ]
         if len(waiters) >= LEAST_CASES:
             unserved = [call for call, attempt in waiters if not attempt.definite]
             shares.append(1 - len(unserved) / len(waiters))

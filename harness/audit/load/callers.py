@@ -20,6 +20,7 @@ CALLERS = {
     "plain": Callers(False, 12, {Manner.STOCK: 25, Manner.POLITE: 75}),
     "varied": Callers(True, 12, {Manner.STOCK: 25, Manner.POLITE: 75}),
     "library": Callers(True, 30, {Manner.POLITE: 100}),
+    "patient": Callers(True, 30, {Manner.PATIENT: 100}, cost=2),
     "mixed": Callers(
         True,
         30,

@@ -8,9 +8,10 @@ from math import inf
 from audit.load.devices import DEFAULT_DEADLINE_S, Devices, hint_s
 from audit.load.greeting import GREETING_LIMIT_S, Reply, greet
 from audit.load.wire import PATIENT_CONNECT_LIMIT_S, Gateway, Miss
-from audit.record import Attempt, Call, Manner
+from audit.record import WAITS_OVER_S, Attempt, Call, Manner
 
 SHORT_DEADLINE_S = 0.5
+CLIENT_BUDGET_S = 21.0
 OVERDUE_S = 0.5
 SPARE_S, BOOKED_SPARE_S = 0.4, 0.2
 SHORTEST_SPAN_S, LONGEST_SPAN_S = 25.0, 100.0
@@ -57,7 +58,8 @@ class PoliteCall:
 
     async def _attempt(self, wary: bool) -> Attempt | Miss:
         if self._call.manner == Manner.PATIENT:
-            self._deadline_s = max(round(self._left_s(), 3), DEFAULT_DEADLINE_S)
+            left_s = max(round(self._left_s(), 3), DEFAULT_DEADLINE_S)
+            self._deadline_s = min(left_s, CLIENT_BUDGET_S)
         headers = {
             "Attempt": str(self._number),
             "Patience-Ms": str(max(1, int(self._left_s() * 1000))),
@@ -146,6 +148,8 @@ class PoliteCall:
             first_choice, share = None, min(1, 2 * share)
 
     async def _survey(self) -> None:
+        if self._deadline_s > WAITS_OVER_S:
+            return
         await asyncio.sleep(OVERDUE_S)
         if await greet(self._gateway) == Reply.NONE:
             await self._greet_others()

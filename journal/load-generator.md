@@ -50,3 +50,6 @@ on the busy machine it was 11 at 100,000 a second and 8.9 at 250,000. The next s
 
 **Cores of its own.** At 8 CPU-us against the cluster's 65, a quarter of the cores offers more than the rest can serve: the generator first lagged at 457,000 a second on 8 cores, but for one cold trial at 256,000. At three times capacity a quarter
 voided a run, so such scenarios get three eighths, and measure their capacity on the same split.
+
+Three eighths are not always enough. On 7 + 5 cores of a virtual machine that was short of CPU, `flash-crowd` kept up at 328,000 attempts a second. `overload` on a capacity of 120,600 offered only 274,000 of its 362,000,
+and had not ended after 330 s. Its three loops are the likely limit. A fast cluster's overload needs hosts that only send load.

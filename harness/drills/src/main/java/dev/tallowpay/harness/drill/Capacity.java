@@ -60,13 +60,16 @@ public final class Capacity {
         notes.accept("measuring capacity first; --capacity skips this");
         Path scratch = Files.createTempDirectory(Files.createDirectories(out), "capacity");
         try {
-            Trial best = search(Placing.alone(topology, scratch), mix, QUICK_CONFIRMATION, false, notes)
-                    .held();
-            if (!best.held()) {
+            Measurement found = search(Placing.alone(topology, scratch), mix, QUICK_CONFIRMATION, false, notes);
+            if (!found.held().held()) {
                 throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
             }
-            notes.accept("capacity is %,.0f requests/s".formatted(best.offeredPerS()));
-            return Math.round(best.offeredPerS());
+            notes.accept("capacity is %,.0f requests/s".formatted(found.held().offeredPerS()));
+            if (found.forDrillsPerS() > found.held().offeredPerS()) {
+                notes.accept("that is far below what the cluster served; is the machine busy? Using %,.0f"
+                        .formatted(found.forDrillsPerS()));
+            }
+            return Math.round(found.forDrillsPerS());
         } finally {
             Folders.delete(scratch);
         }

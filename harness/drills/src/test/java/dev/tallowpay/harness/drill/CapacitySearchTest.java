@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.harness.load.Trial;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,18 @@ class CapacitySearchTest {
     @Test
     void aClusterThatHoldsNothingHasNoCapacity() throws Exception {
         assertThat(find((rate, _, _) -> trial(rate, false, false))).isEmpty();
+    }
+
+    @Test
+    void aLowResultMakesNoDrillEasy() {
+        Trial served = trial(100_000, false, false);
+
+        assertThat(forDrills(trial(80_000, true, false), served)).isEqualTo(80_000);
+        assertThat(forDrills(trial(15_000, true, false), served)).isEqualTo(60_000);
+    }
+
+    private static double forDrills(Trial held, Trial other) {
+        return new Measurement(8, 2, held, 0, Map.of(), 0, List.of(other, held)).forDrillsPerS();
     }
 
     private static Optional<Trial> find(CapacitySearch.Trials trials) throws Exception {

@@ -56,4 +56,4 @@ On 12 cores of a machine that others kept busy, with the store of 0.3.0, one sea
 `compact`'s layout was not chosen anew. At capacity its nodes use about 19 of their 24 cores, so no one tier leaves the others idle.
 
 **A low result still made a drill easy.** Three drills ran side by side on a virtual machine whose host withheld about a tenth of its CPU time. On 5 cores the search held only 14,900 a second, and `overload` passed by serving all of its
-44,000. So a drill's 100% is now at least 0.6 of the most that any trial served. In the quiet runs above, 0.80 to 0.86 of that was held, so the floor does not touch them. It has a unit test, and no drill has yet met it.
+44,000. So a drill's 100% is now at least 0.6 of the most that any trial served. In the quiet runs above, 0.79 to 0.82 of that was held, so the floor does not touch them. It has a unit test, and no drill has yet met it.

@@ -31,6 +31,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The HTTP edge](http-edge.md): what it costs. *Its choice of codec is superseded by the next entry.*
 - [Our own HTTP/2](own-http2.md): framing it ourselves.
 - [A gateway's cost](gateway-cost.md): the CPU of one request.
+- [Every endpoint](endpoints.md): small and large inputs, against 0.3.0.
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*

@@ -1,0 +1,36 @@
+# Every endpoint, before and after the hot path was rebuilt
+
+The rebuild was aimed at checkouts, and could have made rarer requests slower. `bench/endpoints/run 100000` on 12 cores, in clear text, with 32 callers who each wait for their answer.
+Each cell is 0.3.0 / `84e0a6e`. **It is one run of each**, so small differences mean nothing. CPU is that of all six nodes.
+
+| Request | Input | p50 ms | p99 ms | Requests/s | CPU us a request |
+|---|---|--:|--:|--:|--:|
+| account | 10 orders | 8.1 / 1.6 | 9.6 / 3.4 | 3,911 / 18,608 | 174 / 128 |
+| orders, page of 10 | 10 orders | 8.2 / 2.2 | 13.1 / 4.0 | 3,887 / 13,811 | 249 / 167 |
+| events, page of 10 | 10 orders | 8.2 / 2.2 | 13.0 / 4.3 | 3,875 / 13,726 | 247 / 165 |
+| account | 100,000 orders | 8.1 / 1.5 | 10.1 / 3.5 | 3,922 / 19,353 | 211 / 115 |
+| orders, page of 10 | 100,000 orders | 8.2 / 2.5 | 14.9 / 5.7 | 3,850 / 12,198 | 247 / 183 |
+| events, page of 10 | 100,000 orders | 8.2 / 2.2 | 15.9 / 5.1 | 3,775 / 13,925 | 235 / 156 |
+| orders, page of 500 | 100,000 orders | 32.6 / 17.5 | 41.2 / 21.3 | 1,130 / 1,811 | 1301 / 650 |
+| events, page of 500 | 100,000 orders | 32.3 / 18.2 | 40.8 / 23.2 | 947 / 1,798 | 1311 / 643 |
+| quote | 1 lines | 2.0 / 1.3 | 3.4 / 3.9 | 15,142 / 22,298 | 49 / 44 |
+| checkout | 1 lines | 8.1 / 2.7 | 9.5 / 5.4 | 3,910 / 11,311 | 269 / 308 |
+| cart | 1 lines | 8.1 / 1.6 | 9.4 / 4.1 | 3,917 / 18,383 | 224 / 117 |
+| remove from cart | 1 lines | 8.2 / 2.5 | 10.3 / 5.6 | 3,904 / 12,014 | 416 / 408 |
+| add to cart | 1 lines | 8.2 / 2.8 | 15.3 / 5.6 | 3,863 / 10,989 | 325 / 362 |
+| quote | 100 lines | 4.8 / 3.3 | 7.8 / 6.8 | 6,539 / 9,191 | 202 / 205 |
+| checkout | 100 lines | 8.7 / 4.3 | 16.9 / 7.8 | 3,201 / 7,210 | 408 / 356 |
+| cart | 100 lines | 11.9 / 4.8 | 19.1 / 7.7 | 2,672 / 6,595 | 364 / 304 |
+| remove from cart | 100 lines | 17.9 / 17.9 | 29.2 / 23.2 | 1,719 / 1,821 | 1739 / 2095 |
+| add to cart | 100 lines | 8.1 / 2.6 | 15.7 / 5.9 | 3,819 / 11,479 | 245 / 270 |
+| refund | the large merchant | 8.3 / 3.3 | 16.5 / 7.1 | 3,629 / 8,946 | 366 / 347 |
+| replay | a checkout | 8.2 / 3.1 | 16.4 / 7.0 | 3,671 / 9,476 | 329 / 314 |
+| look up key |  | 8.3 / 1.7 | 16.1 / 3.4 | 3,717 / 17,845 | 219 / 131 |
+| close key |  | 8.2 / 2.8 | 15.1 / 5.3 | 3,797 / 10,856 | 260 / 273 |
+| set price |  | 8.2 / 2.9 | 16.8 / 7.7 | 3,699 / 10,104 | 297 / 287 |
+| top-up |  | 8.7 / 2.7 | 19.4 / 4.7 | 3,306 / 11,511 | 372 / 263 |
+
+No median is slower. Most of the gain is that a node which is not busy no longer [pauses](batching.md) to gather a batch. The same change makes batches smaller, so CPU for a request at
+this light load says little of its cost at capacity, and several writes take more of it.
+
+Removing an absent line from a full cart is no faster, and is still the dearest request by far: the store takes 1,921 us where it took 1,538. TLS was not timed.

@@ -42,6 +42,8 @@ commits ran side by side on a 32-core virtual machine, on three cores each. Like
 | A checkout of 20 | 18.1, 15.0, 15.8 | 11.7, 10.5, 8.3 |
 | Adding to a cart | 10.7, 10.3, 8.8 | 6.7, 7.7, 6.5 |
 
+Writing a cart addition's transaction directly (`abee541`) then took its allocation from 4,080 bytes to 2,144. Its CPU was not timed on a quiet machine.
+
 ## Wrong guesses
 
 - **That the links' own code was worth 2 µs a tier.** The three changes to it gained 0.2 to 0.7 together, and none is outside the noise by itself. `HashMap.removeNode` had 3% of the
@@ -62,6 +64,8 @@ Three clusters side by side on 8 cores each, 35,000 checkouts a second, turns 0.
 | And the usual limits on inlining | Huge pages | 0.99, 1.00 | No |
 | And the usual trap limits | 16 MiB | 0.95 | No: they cost seconds of recovery at the first fault. |
 
+Nodes with such a heap also get `io.netty.allocator.lowMemory=false`. That gained 6 to 9% in two noisy pairs of `bench/gateway/run`, and was not timed in a cluster.
+
 ## The shared reading of the clock
 
 `Loop.roughClock()` gives one reading to 32 uses, and takes a new one for each turn, task and read of a link. Two things must not use an old reading:
@@ -73,3 +77,14 @@ Three clusters side by side on 8 cores each, 35,000 checkouts a second, turns 0.
 
 In a cluster at 35,000 checkouts a second the two tiers cost 7 and 8 µs, well above the table, because a turn then carries only 17 calls. On `retail` at 45,000, waking, polling and
 writing are about half of their CPU. That share falls only with fuller turns: a busier node, or a longer `turn_pause`.
+
+**`retail` is not twice as cheap.** These are alternating runs at 50,000 requests a second, with 2 million shoppers, 200,000 products and turns 0.5 ms apart, on 12 cores of a machine whose other
+cores were busy. That is a fixed rate and not either build's capacity, which was not measured.
+
+| CPU-µs a request | Gateway | Pricing | Ledger | Store | All |
+|---|---|---|---|---|---|
+| 0.3.0 | 26.6, 24.2, 25.3 | 11.6, 10.5, 10.6 | 7.6, 6.6, 6.8 | 66, 56, 55 | 112, 97, 98 |
+| `abee541` | 22.2, 21.2, 23.8 | 7.7, 6.9, 8.1 | 5.1, 4.5, 5.3 | 49, 45, 53 | 84, 77, 90 |
+
+The store is over half of it. A cart edit is still a general transaction, for which each replica parses the command, loads and saves its shopper's head, and stores a key. A typed command
+for it, like the transfer, is the next step.

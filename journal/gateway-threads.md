@@ -49,6 +49,8 @@ each, and neither is a verdict: the generator, on three cores, fell a second beh
 - Pipelined HTTP/1.1 requests run one at a time, and each now waits for two crossings. Against the stub, six such connections fell from 78,000 a second to between 9,000 and 49,000. A served request waits for the tiers anyway;
   a pipeline of refusals does slow down.
 - Each helper has a third of the limits on connections and held bytes, so while connections move the whole can reach twice the limit.
+- A gateway that is confined to one core and flooded with 115,000 requests a second still fails the audit's `--crowds`. With helpers on that one core, 26% of good answers took over 100 ms, and bystanders beside a hot shopper
+  or merchant got 58 and 62%. Without them the figures were 8%, 46% and 60%, in a run that was void. So the helpers were not what cost fairness. The likely cause is that a full loop refuses late requests unread, and cannot know whose they are.
 
 ## `CatchUp` stays
 

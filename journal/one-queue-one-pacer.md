@@ -24,7 +24,9 @@ A first attempt earns its own send and 0.175 of another. Overdue calls come out 
 | A strict bucket, in which overdue calls can take a first attempt's own send | Reasoned. It would prove the bound for any delay, and inner tiers would need no queue. But a store that gets 400 ms slower would cost a fifth of all checkouts for 15 s, to prevent a bunch that cannot reach any tier. |
 | **A bucket with a floor: a first attempt always pays for itself** | Chosen. `PacerTest` holds it to every window for hold-ups of up to 170 ms. Longer bunches still wait in the inner tiers' pending queues, which therefore stay. |
 
-It replaced `BurstGuard` in three places, and the inner budget's rules for sparing and for taken room. By itself it took `flapping-link` from 1.27x to 1.17x.
+It replaced `BurstGuard` in three places. With the queue, `flapping-link` went from 1.27x to 1.17x; we did not run the pacer without the queue.
+We also removed the inner tiers' rule that retries give way to held calls, and put it back: with pricing delayed the matrix then gave 1.21x and 1.27x. We think that the pacer had taken a
+saturated machine's latency for the usual one.
 Its price is that it cannot tell a slow store, which is harmless, from a slow ledger. On a machine with no CPU to spare (p99 150 to 220 ms before the fault) it
 refuses some booked retries, and `ledger-stall` then finished 98% and 81%.
 
@@ -65,6 +67,16 @@ Simulation (`Shop`), 4,000 a second at 70% of capacity, patience spread evenly f
 | 10 s | the patience | 21.9% | 6.0, 10.9 s | 9.3 s |
 
 Waiting loses a fifth to a third as many, and costs the median shopper time. It is the default. Those whom it still loses have under 11 s of patience.
+
+## What is still open
+
+- **The constants were not halved.** In `overload` and the gateway's `admission`, one count of named numbers went from 160 to 178. The queue added its own, and the ceiling after a
+  silence, the swamping rule and the rations for late requests all stayed. Each has tests that we did not expect a smaller rule to pass, and we did not try.
+- **Short patience under the bound.** In `mixed-crowd` we lose 21% of the stalled checkouts, half of them stock clients who state no patience and are given slots that they will not
+  wait for. Rivals that reach 1.7x lose 0.4%. None of them keeps the bound there.
+- **Identical reads.** `dark-zone` reached 1.25x and 1.27x behind the gateway, 10 to 30 s after its last fault. Our guess, not checked: a merchant's unmarked reads of one page are one
+  intention, so one answer makes all their retries look new. Counting refusals for each intention would feed itself, as callers who give up leave debt.
+- **A deadline that a slow recovery outlasts** ends as a slow refusal. Calling it a timeout would keep the promise as measured and tell the caller less.
 
 ## A relabelling, stated as one
 

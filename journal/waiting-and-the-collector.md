@@ -20,8 +20,11 @@ The pauses were 130 to 320 ms. Requests that waited through one earned nothing, 
 | ZGC, 1 GiB | none | 3.9 s | pass; failed the 10 s stall |
 | Generational Shenandoah | 3 ms | 23.8 s | fail, on a machine that was already over capacity |
 
-The concurrent collectors need CPU just when there is none, and ZGC twice the heap. G1's young generation is capped at 32 MiB, since it would otherwise grow in calm times, and
-the first collection of a stall would be a long one. With the whole heap committed and tenuring at 1, memory grew by 12.6% in a minute of overload, so the heap now starts at 128 MiB.
+The concurrent collectors need CPU just when there is none, and ZGC twice the heap. G1's young generation is capped, since it would otherwise grow in calm times, and
+the first collection of a stall would be a long one. With the whole heap committed and tenuring at 1, memory grew by 12.6% in a minute of overload, so the heap now starts small.
+
+The 10 ms goal was wrong for crowded machines. There every pause exceeds it, so G1 shrank the young generation to 8 MiB. At 85% of capacity on 26 machines, a gateway then paused
+70 to 340 times in a run, for 0.3 to 3.6 s in all, where the serial collector took 0.1 to 0.3 s. With 128 MiB and 30 ms it was 0.2 to 1.3 s, and the longest pause was much the same. It now has 32 to 64 MiB and 20 ms.
 
 Small heaps keep the serial collector: they are chosen for fleets on one machine, where each gateway holds few requests.
 

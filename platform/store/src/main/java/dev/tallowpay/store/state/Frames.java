@@ -48,15 +48,30 @@ final class Frames {
             for (long position = firstPosition; in.readNBytes(frame, 0, Integer.BYTES) == Integer.BYTES; ) {
                 int size = sizeOf(frame);
                 frame = size > frame.length ? Arrays.copyOf(frame, size) : frame;
-                if (size > 0 && in.readNBytes(frame, Integer.BYTES, size - Integer.BYTES) < size - Integer.BYTES) {
+                int read = size > 0 ? Integer.BYTES + in.readNBytes(frame, Integer.BYTES, size - Integer.BYTES) : 0;
+                if (read < size && !hidesAnother(frame, read, position)) {
                     return;
                 }
-                if (!isIntact(frame, size, position)) {
+                if (read < size || !isIntact(frame, size, position)) {
                     throw new DamageException(file, "fails its checksum at byte " + (position - firstPosition));
                 }
                 position += size;
             }
         }
+    }
+
+    /** Whether a frame that runs past the end of its file has a whole one inside, so that its length must be wrong. */
+    private static boolean hidesAnother(byte[] cut, int length, long position) {
+        for (int from = 1; from + Integer.BYTES < length; from++) {
+            // The zeros end a length that would otherwise run on.
+            int size = sizeOf(Arrays.copyOf(Arrays.copyOfRange(cut, from, from + Integer.BYTES), 2 * Integer.BYTES));
+            if (size > 0
+                    && size <= length - from
+                    && isIntact(Arrays.copyOfRange(cut, from, from + size), size, position + from)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static int checksum(byte[] bytes, int length, long position) {

@@ -107,6 +107,10 @@ final class Backlog {
         if (closes(cause)) {
             queue.pathClosed();
         }
+        if (job.deadline().expiredAt(clock.nanos() + SWEEP_NANOS)) {
+            outlet.refuse(job, Cause.EXPIRED);
+            return;
+        }
         queue.putBack(job);
         keepTicking();
     }
@@ -164,7 +168,8 @@ final class Backlog {
         long now = clock.nanos();
         if (now - sweptAt >= SWEEP_NANOS - TICK.toNanos()) {
             sweptAt = now;
-            for (WaitQueue<Job> queue : all) {
+            // A refusal may bring its caller's next attempt, and that a new queue.
+            for (WaitQueue<Job> queue : List.copyOf(all)) {
                 queue.removeIf(job -> isOver(job, now + SWEEP_NANOS)).forEach(job -> outlet.refuse(job, Cause.EXPIRED));
             }
         }

@@ -214,8 +214,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             waiting.element()
                     .request()
                     .notReadyBefore(connection.all().horizon().nanos());
+            // Whoever has just answered may be in the middle of its own work, and must not be entered again.
+            connection.all().loop().execute(() -> connection.execute(this::advance));
+        } else {
+            advance();
         }
-        advance();
     }
 
     private void linger() {

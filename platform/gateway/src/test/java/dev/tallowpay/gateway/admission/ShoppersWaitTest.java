@@ -3,10 +3,17 @@ package dev.tallowpay.gateway.admission;
 import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.tallowpay.gateway.admission.Shop.Crowd;
 import dev.tallowpay.gateway.admission.Shop.Manner;
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +168,26 @@ class ShoppersWaitTest {
         shop.bench.runUntil(45 * SECOND);
 
         assertThat(shoppers.waitS(0.95, 10, 35)).isLessThan(5);
+    }
+
+    @Test
+    void aWaitThatOutlastsItsDeadlineEndsInTimeAndMayBringTheNextAttempt() {
+        var bench = new EdgeBench(1, 2);
+        bench.down = true;
+        List<Long> endedAt = new ArrayList<>();
+        Consumer<Verdict> note = _ -> endedAt.add(bench.nanos());
+        bench.submit(0, waiting(0, 0), note.andThen(_ -> bench.edge(0).submit(waiting(1, bench.nanos()), note)));
+        bench.runUntil(30 * SECOND);
+
+        assertThat(endedAt).hasSize(2);
+        assertThat(endedAt.get(0)).isBetween(11 * SECOND, 12 * SECOND);
+        assertThat(endedAt.get(1) - endedAt.get(0)).isBetween(11 * SECOND, 12 * SECOND);
+    }
+
+    private static Attempt waiting(int shard, long now) {
+        var head = new Head(
+                Flow.PAYMENT, shard, 1 + shard, true, false, 7, now, new Deadline(now + 12 * SECOND), 0, 0, null);
+        return new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, 7, 1);
     }
 
     @Test

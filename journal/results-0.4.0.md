@@ -1,11 +1,12 @@
 # The runs of 0.4.0
 
 [The results page](../docs/results.md) has the figures. This entry says how to read the bad ones, and what we know of their causes.
-The matrix ran on 4e801fd1 and the comparisons on d75fd5b. Two later fixes, to pipelined requests and to damaged journal frames, were in neither.
+The matrix and the drills on 8-core machines ran on 4e801fd1, the comparisons on d75fd5b (with `--capacity 30000`), and the capacity searches on 84aeaf61.
+Two later fixes, to pipelined requests and to damaged journal frames, are only in the drills on 24 cores, which ran on 8cd16b80.
 
 ## The matrix got worse
 
-0.3.0 passed 106 of 112 cases. 0.4.0 passes 25.
+Of 112 cases, 0.3.0 kept the five promises in 106 and passed 103. 0.4.0 keeps them in 84 and passes 25. An earlier pass, on bd4e37e, was about as bad.
 
 | Outcome | Cases |
 |---|--:|
@@ -17,7 +18,7 @@ The matrix ran on 4e801fd1 and the comparisons on d75fd5b. Two later fixes, to p
 No write was lost, doubled or falsely refused in 235 million requests. The slowest return of goodput took 12.1 s.
 Four cases share a drill, and `warm_checkouts` and `no_expired_work` are judged over the whole drill, so one breach marks all four.
 
-Three things differ from 0.3.0's run, and we did not separate them:
+Three things differ from 0.3.0's run:
 
 - The load. 85% of capacity was 25,000 to 135,000 requests a second on six cores. Requests are cheaper, and [the search](capacity-search.md) no longer
   stops at a hiccup, so less CPU is left idle for the compilers and for the return of a backlog.
@@ -25,7 +26,17 @@ Three things differ from 0.3.0's run, and we did not separate them:
   the drill's floor raised that to 29,633.
 - The product. Requests wait, and a gateway can refuse unread.
 
-So this is not evidence that 0.4.0 is worse at the same rate. Nor is it evidence that it is not. The run that would tell is both releases at one fixed rate, and it has not been made.
+To take the load out of it, we ran the matrix once more on the same machines with `--capacity 42000`. That offers 35,500 a second, about the mean of 0.3.0's run.
+It is an easier test, and does not replace the one above. 0.3.0 was not run again beside it.
+
+| Build and load | Kept the five | Passed | Broke `recovery` | `amplification` | `no_expired_work` | Drills that failed `warm_checkouts` |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0, 85% of capacity | 106 | 103 | 6 | 0 | 0 | 1 |
+| 0.4.0, 35,500 a second | 103 | 97 | 9 | 0 | 0 | 2 |
+| 0.4.0, 85% of capacity | 84 | 25 | 19 | 4 | 8 | 21 |
+
+So most of the loss comes with the higher load. At the old load 0.4.0 is still a little worse. All nine breaks were refusals with a p99 of 103 to 435 ms, and four of them followed
+a gateway's freeze, or a hold or delay of its link. The two cold drills applied only 34% and 38% of their first checkouts.
 
 ## The cold start
 
@@ -52,6 +63,33 @@ and would hide what a restarted cluster really does, so the warm-up is unchanged
 Three drills started work late: 8 of 57 million starts in one, and 2 of 95 million in another, by 277 and 596 ms. All three delayed or held the callers' link.
 The two attempts that we read were second attempts, sent with about 20 ms of patience left, and never answered. The gateway cannot see time on that link,
 and the checker allows for it, but these went past the allowance. We do not know whether they waited in the generator or in the gateway.
+
+## The plain stall
+
+`ledger-stall` kept the five promises in all six runs, and passed its own thresholds in one.
+
+| Setting | Offered/s | Finished (limit 99%) | Refusal p99 (limit 20 ms) |
+|---|--:|--:|--:|
+| Three 8-core machines | 25,000 to 48,000 | 70%, 94%, 97% | 80 ms, within the limit, 35 ms |
+| 24 cores, 70% of capacity | 200,000 | 100% | 63 ms |
+| The same, with the collectors' logs on | 200,000 | 100% | 28 ms |
+| 24 cores, at the peak's rate | 80,000 | 100% | 11 ms |
+
+The logs show one young collection of 24 to 28 ms in each gateway, under a second into the stall, when the requests caught in flight all survive it. The other 70 took 2 or 3 ms on average.
+The generator's own lag, 18 ms at p99, counts too. Other work ran on the machine's remaining cores.
+
+## Capacity beside 0.3.0
+
+`bench/same-work/release-0.3.0` and `capacity` on 84aeaf61, alternately, on `compact` with 32 cores, of which the generator has 8.
+
+| Pair | 0.3.0, requests/s | CPU-µs | 0.4.0, requests/s | CPU-µs | Of that, gateway | Store |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 59,097 | 267 | 217,465 | 68 | 19 | 34 |
+| 2 | 84,772 | 188 | 191,580 | 84 | 23 | 42 |
+| 3 | 85,238 | 207 | 341,463 | 55 | 19 | 26 |
+
+By the medians that is 2.6 times the rate at a third of the CPU. The goal was 30 µs, and 18 for the store; both are missed. The host was contended in the first pair and in 0.4.0's
+second run, so the spread says little about how well the search repeats.
 
 ## The mixed crowd
 

@@ -96,3 +96,33 @@ second run, so the spread says little about how well the search repeats.
 Beside callers who ignore hints, we are the only policy that holds 1.2x, and we pay for it: 79% of the stalled checkouts finish,
 where three rivals finish over 99% at 1.7x to 3.9x. The drill's tiers had room for that extra load. A bound that is never
 passed is worth its cost only where they have not.
+
+## The outside audit
+
+It ran on 8 cores, beside other work: the default and upgrade runs on d89cc11d, and the rest on 8cd16b80. **It does not pass.**
+
+| Check | Verdict | Evidence |
+|---|---|---|
+| `durable_once` | Held | 185,016 money writes in 17 rounds, with foreign, rotten and half-copied disks |
+| `refusal_final` | Held | 76,288 refused attempts; the slowest close took 7.1 s |
+| `amplification` | Held | 1.192 at the gateways, 1.126 behind them |
+| `no_expired_work`, for writes | Held | 16,377 attempts |
+| `recovery`: 15 s | Held | 5.1 s at worst |
+| `recovery`: refusal p99 | **Broken** | 326 ms in `blackout`; at most 79 ms in the other rounds |
+| Coming when told | **Broken** after a gateway's fault | About 55% were refused |
+| `--crowds` | **Void**, and broken in an earlier run | Bystanders got 35 to 37% good answers, against a limit of 99%. 0.3.0 passes, at a tenth of the rate. |
+| The upgrade from 0.3.0; `--chores`; `--trials` | Held | 27,988 old writes replayed |
+| `--old-keys` | **Broken** | See below |
+| Broken builds | Two failed, as they must | `no-sync` was void: the store answered `history_lost`, and the read-back timed out. It had failed properly on bd4e37e. |
+
+### Old keys, and a bulk sender that starves
+
+`--old-keys` passed on bd4e37e, with 3.57 million keys, an upgrade and eight rounds of faults. On the last code, with a power loss as its last round, it failed three times of three:
+102,262 and 75,723 keys had no definite answer after 120 s. The balances were then off too, since the audit expects every key to be paid in the end. No answer to a key was wrong.
+
+We first blamed the busy cores. It failed alone as well. We then suspected the upgrade, and the third run left that out, and counted the answers. Every one of the last
+245,000 refusals was 429 `retry_budget`, and only 2% of the keys that were left got through in 25 s. So the gateway is the cause, and not the store.
+
+The audit's sender ignores hints, and goes round its keys at its own pace. From the code, we think that each key misses its slot, is refused as unbooked, and is booked again.
+The book then stays full of slots that nobody uses, and the spare stays promised to them. That is not confirmed, and we do not know whether bd4e37e was better or only had longer to drain.
+The design to try is to give a key that has missed a slot no second one, or to hand unused slots to unbooked retries at once.

@@ -120,7 +120,7 @@ It ran on 8 cores, beside other work: the default and upgrade runs on d89cc11d, 
 `--old-keys` passed on bd4e37e, with 3.57 million keys, an upgrade and eight rounds of faults. On the last code, with a power loss as its last round, it failed three times of three:
 102,262 and 75,723 keys had no definite answer after 120 s. The balances were then off too, since the audit expects every key to be paid in the end. No answer to a key was wrong.
 
-We first blamed the busy cores. It failed alone as well. We then suspected the upgrade, and the third run left that out, and counted the answers. Every one of the last
+We first blamed the busy cores. It failed alone as well. We then suspected the upgrade, and the third run left that out, gave up after 25 s, and counted the answers. Every one of the last
 245,000 refusals was 429 `retry_budget`, and only 2% of the keys that were left got through in 25 s. So the gateway is the cause, and not the store.
 
 The audit's sender ignores hints, and goes round its keys at its own pace. From the code, we think that each key misses its slot, is refused as unbooked, and is booked again.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A replica's files rot, or are half copied. It must rebuild itself from its peers, with no operator. */
 class DamagedFolderTest {
-    private static final int WRITES = 150;
+    private static final int WRITES = 300;
 
     @TempDir
     Path dir;

@@ -78,6 +78,10 @@ final class AdmissionFilter implements Service {
 
     private PendingQueue queueOf(Call call) {
         @Nullable PendingQueue[] ofFlow = queues[call.context().flow().ordinal()];
+        if (call.shard() >= ofFlow.length) {
+            ofFlow = Arrays.copyOf(ofFlow, call.shard() + 1);
+            queues[call.context().flow().ordinal()] = ofFlow;
+        }
         PendingQueue queue = ofFlow[call.shard()];
         if (queue == null) {
             queue = new PendingQueue(node.loop(), room);

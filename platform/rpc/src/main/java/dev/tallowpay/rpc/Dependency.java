@@ -2,6 +2,7 @@ package dev.tallowpay.rpc;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 final class Dependency implements Service {
     private static final Duration STAFFING_PERIOD = Duration.ofMillis(500);
 
+    private record Way(int shard, Junction junction, Service guarded, Service counted) {}
+
     private final Node node;
     private final Tier tier;
     private final Links links;
     private final Policy policy;
     private final CallMetrics callMetrics;
-    private final @Nullable Service[][] routes;
-    private final @Nullable Service[][] guards;
+    private final @Nullable Way[][] byFlowAndShard;
+    private final List<Way> ways = new ArrayList<>();
 
-    private final List<Subset> inShifts = new ArrayList<>();
+    private boolean staffing;
+    private double callsPerS;
     private long calls;
     private long countedSince;
 
@@ -28,30 +32,29 @@ final class Dependency implements Service {
         this.links = links;
         this.policy = policy;
         this.callMetrics = callMetrics;
-        routes = new Service[Flow.values().length][node.roster().shards()];
-        guards = new Service[Flow.values().length][node.roster().shards()];
+        byFlowAndShard = new Way[Flow.values().length][node.roster().shards()];
         countedSince = node.loop().nanos();
     }
 
     @Override
     public void call(Call call, Consumer<Reply> done) {
         Flow flow = call.context().flow();
-        Service route = routes[flow.ordinal()][call.shard()];
-        if (route == null) {
-            var wire = new Route(node.loop(), links, subset(call.shard()), policy.heedsSilence(), node.observer());
-            Service guarded = policy.outbound(node, tier, flow, call.shard(), wire);
-            guards[flow.ordinal()][call.shard()] = guarded;
-            route = callMetrics.countMade(tier, flow, guarded);
-            routes[flow.ordinal()][call.shard()] = route;
+        Way way = byFlowAndShard[flow.ordinal()][call.shard()];
+        if (way == null) {
+            var junction = new Junction(node.loop(), route(subset(call.shard())));
+            Service guarded = policy.outbound(node, tier, flow, call.shard(), junction);
+            way = new Way(call.shard(), junction, guarded, callMetrics.countMade(tier, flow, guarded));
+            byFlowAndShard[flow.ordinal()][call.shard()] = way;
+            ways.add(way);
         }
         calls++;
-        route.call(call, done);
+        way.counted.call(call, done);
     }
 
     @Override
     public @Nullable Reply turnAway(Flow flow, int shard) {
-        Service guarded = guards[flow.ordinal()][shard];
-        return guarded == null ? null : guarded.turnAway(flow, shard);
+        Way way = byFlowAndShard[flow.ordinal()][shard];
+        return way == null ? null : way.guarded.turnAway(flow, shard);
     }
 
     @Override
@@ -59,21 +62,38 @@ final class Dependency implements Service {
         policy.dismissed(flow);
     }
 
+    /** Follows a roster with other nodes. A route that it does not concern keeps what it knows of its peers. */
+    void nodesChanged() {
+        int shards = node.roster().shards();
+        Arrays.setAll(
+                byFlowAndShard,
+                flow -> Arrays.copyOf(byFlowAndShard[flow], Math.max(shards, byFlowAndShard[flow].length)));
+        for (Way way : ways) {
+            Subset subset = subset(way.shard);
+            if (!subset.isSameStretchAs(way.junction.subset())) {
+                subset.carry(callsPerS);
+                way.junction.changeTo(route(subset));
+            }
+        }
+    }
+
+    private Route route(Subset subset) {
+        return new Route(node.loop(), links, subset, policy.heedsSilence(), node.observer());
+    }
+
     private Subset subset(int shard) {
         Subset subset = Subset.of(node.roster(), node.self(), tier, shard);
-        if (subset.worksInShifts()) {
-            if (inShifts.isEmpty()) {
-                node.loop().every(STAFFING_PERIOD, this::staff);
-            }
-            inShifts.add(subset);
+        if (subset.worksInShifts() && !staffing) {
+            staffing = true;
+            node.loop().every(STAFFING_PERIOD, this::staff);
         }
         return subset;
     }
 
     private void staff() {
         long now = node.loop().nanos();
-        double callsPerS = calls * 1e9 / (now - countedSince);
-        inShifts.forEach(subset -> subset.carry(callsPerS));
+        callsPerS = calls * 1e9 / (now - countedSince);
+        ways.forEach(way -> way.junction.subset().carry(callsPerS));
         calls = 0;
         countedSince = now;
     }

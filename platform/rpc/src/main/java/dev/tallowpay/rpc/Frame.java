@@ -48,6 +48,9 @@ sealed interface Frame {
             case Message.TYPE -> new Message(rest(in));
             case Command.TYPE -> new Command(List.of(new String(rest(in), UTF_8).split("\n", -1)));
             case Result.TYPE -> new Result(in.get() != 0, rest(in));
+            case MapVersion.TYPE -> new MapVersion(in.getLong());
+            case MapWanted.TYPE -> new MapWanted();
+            case MapText.TYPE -> new MapText(in.getLong(), rest(in));
             default -> throw new IllegalArgumentException("unknown frame type " + type);
         };
     }
@@ -254,6 +257,41 @@ sealed interface Frame {
         @Override
         public void writeTo(ByteBuffer out) {
             out.put(TYPE).put(flag(done)).put(body);
+        }
+    }
+
+    /** For the {@link MapExchange}, from either end. */
+    sealed interface AboutMap extends Frame {}
+
+    record MapVersion(long version) implements AboutMap {
+        static final byte TYPE = 11;
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).putLong(version);
+        }
+    }
+
+    record MapWanted() implements AboutMap {
+        static final byte TYPE = 12;
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE);
+        }
+    }
+
+    record MapText(long version, byte[] text) implements AboutMap {
+        static final byte TYPE = 13;
+
+        @Override
+        public int tailBytes() {
+            return text.length;
+        }
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            out.put(TYPE).putLong(version).put(text);
         }
     }
 }

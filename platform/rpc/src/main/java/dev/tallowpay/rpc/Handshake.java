@@ -14,7 +14,7 @@ import javax.crypto.Mac;
  * are signed, so a proof is worthless on any other connection. It has a signature for each key that its sender holds.
  */
 final class Handshake {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
     static final int NONCE_BYTES = 16;
 
     /** The index in the hello of an operator's command. It is not held to the terms, so it can ask what they are. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,7 +17,6 @@ final class Incoming extends Connection {
     private final Handshake handshake;
     private final Listener listener;
     private Frame.@Nullable Hello hello;
-    private @Nullable Peer caller;
     private long heardAt;
 
     Incoming(TurnLoop loop, Channel channel, RpcSettings settings, Handshake handshake, Listener listener) {
@@ -39,11 +37,12 @@ final class Incoming extends Connection {
         heardAt = loop.roughClock().nanos();
         switch (frame) {
             case Frame.Request request when trusted() -> onRequest(request, heardAt);
-            case Frame.Message message when caller != null -> listener.deliver(caller, message.body());
+            case Frame.Message message when trusted() && hello != null -> listener.deliver(hello, message.body());
             case Frame.Ping ping when trusted() -> send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing()));
             case Frame.Hello first when hello == null -> challenge(first);
-            case Frame.Proof proof when hello != null -> admit(hello, proof);
-            case Frame.Command command when trusted() && caller == null -> obey(command);
+            case Frame.Proof proof when hello != null -> admit(proof);
+            case Frame.Command command when trusted() && fromOperator() -> obey(command);
+            case Frame.AboutMap news when trusted() -> listener.maps().received(this, news);
             default -> reject("unexpected frame");
         }
     }
@@ -57,13 +56,15 @@ final class Incoming extends Connection {
         prove(handshake.new Proofs(Handshake.Side.CALLEE, first, settings.self(), handshake.nonce()));
     }
 
-    private void admit(Frame.Hello claimed, Frame.Proof proof) {
-        List<Peer> tier = settings.roster().tier(claimed.tier());
-        if (claimed.index() < Handshake.OPERATOR || claimed.index() >= tier.size()) {
-            reject("it is no node of this cluster");
-        } else if (verify(proof) && claimed.index() != Handshake.OPERATOR) {
-            caller = tier.get(claimed.index());
+    /** The caller need not be in this node's map: either of the two may have an old one. */
+    private void admit(Frame.Proof proof) {
+        if (verify(proof) && !fromOperator()) {
+            listener.maps().opened(this);
         }
+    }
+
+    private boolean fromOperator() {
+        return hello != null && hello.index() == Handshake.OPERATOR;
     }
 
     private void obey(Frame.Command command) {
@@ -95,10 +96,12 @@ final class Incoming extends Connection {
                 request.probe(),
                 feedback,
                 Claim.ANONYMOUS);
-        listener.handler()
-                .call(
-                        new Call(context, request.shard(), request.body()),
-                        new Responder(request.id(), receivedAt, context));
+        var responder = new Responder(request.id(), receivedAt, context);
+        if (listener.knowsShard(request.shard())) {
+            listener.handler().call(new Call(context, request.shard(), request.body()), responder);
+        } else {
+            responder.accept(new Reply.Refused(Cause.UNAVAILABLE));
+        }
     }
 
     /** Answers can be far larger than calls, so those for a caller that has stopped reading must not pile up. */

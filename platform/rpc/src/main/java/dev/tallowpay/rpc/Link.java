@@ -34,6 +34,7 @@ final class Link {
     private long dialledAt;
     private long missedAt;
     private boolean firstDial = true;
+    private boolean retired;
 
     /** @param watcher is asked to {@link #tick} the link until it is at {@link #rest} */
     Link(Peer peer, Function<Link, Outgoing> dialer, Consumer<Link> watcher, long now) {
@@ -79,7 +80,7 @@ final class Link {
 
     /** Ends the watch if the link is up and waits for nothing, and returns whether it did. */
     boolean rest() {
-        watched = current == null || dialling != null || current.waiting();
+        watched = dialling != null || (current == null ? !retired : current.waiting());
         return !watched;
     }
 
@@ -87,7 +88,7 @@ final class Link {
         if (current != null) {
             current.tick(now, awakeNanos);
         }
-        if (currentSpeaks()) {
+        if (retired || currentSpeaks()) {
             abandonDial();
         } else if (dialling != null) {
             if (now - dialledAt > HANDSHAKE_NANOS) {
@@ -97,6 +98,11 @@ final class Link {
                 >= (current == null && now - missedAt > SLOW_REDIAL_NANOS ? SLOW_REDIAL_NANOS : REDIAL_NANOS)) {
             dial(now);
         }
+    }
+
+    /** No more dials. Calls in flight still get their replies, and the peer closes the connection. */
+    void retire() {
+        retired = true;
     }
 
     void keysChanged() {

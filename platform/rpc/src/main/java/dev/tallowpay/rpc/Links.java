@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The links that this node has needed so far, and the one timer that looks after them. It runs only while some
@@ -27,12 +28,14 @@ final class Links {
     private final RpcSettings settings;
     private final Handshake handshake;
     private final WorkObserver observer;
+    private final MapExchange maps;
     private final Map<Peer, Link> byPeer = new HashMap<>();
     private final List<Link> watched = new ArrayList<>();
     private long tickedAt;
     private long liveCalls;
 
-    Links(TurnLoop loop, RpcSettings settings, Handshake handshake, WorkObserver observer) {
+    Links(TurnLoop loop, RpcSettings settings, Handshake handshake, WorkObserver observer, MapExchange maps) {
+        this.maps = maps;
         this.observer = observer;
         this.loop = loop;
         this.settings = settings;
@@ -60,6 +63,13 @@ final class Links {
 
     void keysChanged() {
         List.copyOf(byPeer.values()).forEach(Link::keysChanged);
+    }
+
+    /** Stops dialling the peers that have left, or moved. */
+    void retireAllBut(Roster roster) {
+        List<Peer> gone =
+                byPeer.keySet().stream().filter(peer -> !roster.lists(peer)).toList();
+        gone.forEach(peer -> Objects.requireNonNull(byPeer.remove(peer)).retire());
     }
 
     void rollCall() {
@@ -97,7 +107,7 @@ final class Links {
         // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
         channel.config().setIpBindAddressNoPort(true);
         var from = new InetSocketAddress(settings.self().address().getAddress(), 0);
-        var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer);
+        var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer, maps);
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.client());
         loop.netty().register(channel);

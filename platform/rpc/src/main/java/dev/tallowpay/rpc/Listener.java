@@ -23,13 +23,17 @@ final class Listener {
     private final TurnLoop loop;
     private final RpcSettings settings;
     private final Handshake handshake;
+    private final MapExchange maps;
     private final Set<Incoming> connections = new HashSet<>();
     private Service handler = (call, done) -> done.accept(new Reply.Refused(Cause.UNAVAILABLE));
     private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
     private Console console = Console.NONE;
+    private Roster roster;
     private Standing standing = Standing.STANDBY;
 
-    Listener(TurnLoop loop, RpcSettings settings, Handshake handshake) {
+    Listener(TurnLoop loop, RpcSettings settings, Handshake handshake, MapExchange maps) {
+        this.maps = maps;
+        this.roster = settings.roster();
         this.loop = loop;
         this.settings = settings;
         this.handshake = handshake;
@@ -75,8 +79,25 @@ final class Listener {
         receiver = next;
     }
 
-    void deliver(Peer from, byte[] message) {
-        receiver.accept(from, message);
+    /** Drops the messages of a node that the roster lacks. */
+    void deliver(Frame.Hello from, byte[] message) {
+        List<Peer> tier = roster.tier(from.tier());
+        if (from.index() >= 0 && from.index() < tier.size()) {
+            receiver.accept(tier.get(from.index()), message);
+        }
+    }
+
+    void follow(Roster next) {
+        roster = next;
+    }
+
+    /** A caller with a newer map may name a shard that this node has yet to hear of. */
+    boolean knowsShard(int shard) {
+        return shard < roster.shards();
+    }
+
+    MapExchange maps() {
+        return maps;
     }
 
     Standing standing() {
@@ -99,7 +120,10 @@ final class Listener {
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.server());
         connections.add(connection);
-        channel.closeFuture().addListener(closed -> connections.remove(connection));
+        channel.closeFuture().addListener(closed -> {
+            connections.remove(connection);
+            maps.closed(connection);
+        });
     }
 
     private void closeAbandoned() {

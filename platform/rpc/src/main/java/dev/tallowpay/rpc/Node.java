@@ -1,12 +1,17 @@
 package dev.tallowpay.rpc;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Consumer;
 
 /** What a tier's code sees of its process and of the cluster. Use on the loop only. */
 public interface Node {
     Peer self();
 
+    /** The newest that this node has heard of. */
     Roster roster();
+
+    /** Calls the listener after each change of {@link #roster}, which a node outside a real cluster never has. */
+    default void onRoster(Consumer<Roster> listener) {}
 
     Loop loop();
 

@@ -17,6 +17,7 @@ final class Outgoing extends Connection {
     private final Frame.Hello hello;
     private final Link link;
     private final WorkObserver observer;
+    private final MapExchange maps;
     private final Heartbeat heartbeat;
     private final SlowStart slowStart;
     private final IdTable<Pending> pending = new IdTable<>();
@@ -25,8 +26,16 @@ final class Outgoing extends Connection {
     private @Nullable Long stoodDownAt;
     private long nextExpiry;
 
-    Outgoing(TurnLoop loop, Channel channel, Handshake handshake, Peer self, Link link, WorkObserver observer) {
+    Outgoing(
+            TurnLoop loop,
+            Channel channel,
+            Handshake handshake,
+            Peer self,
+            Link link,
+            WorkObserver observer,
+            MapExchange maps) {
         super(loop, channel);
+        this.maps = maps;
         this.loop = loop;
         this.handshake = handshake;
         this.hello = new Frame.Hello(Handshake.VERSION, self.tier(), self.index(), handshake.nonce());
@@ -130,6 +139,7 @@ final class Outgoing extends Connection {
             case Frame.Pong pong when trusted() -> onPong(pong, now);
             case Frame.Notice notice when trusted() -> onNotice(notice.standing(), now);
             case Frame.Response response when peerClock != null -> onResponse(response, now);
+            case Frame.AboutMap news when trusted() -> maps.received(this, news);
             default -> reject("unexpected frame");
         }
     }
@@ -145,6 +155,7 @@ final class Outgoing extends Connection {
         Handshake.Proofs proofs = handshake.new Proofs(Handshake.Side.CALLER, hello, link.peer(), proof.nonce());
         if (verify(proofs, proof)) {
             prove(proofs);
+            maps.opened(this);
             ping(now);
         }
     }
@@ -186,6 +197,7 @@ final class Outgoing extends Connection {
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
+        maps.closed(this);
         link.closed(this);
         List<Pending> lost = pending.removeIf(_ -> true);
         lost.forEach(call -> call.done.accept(new Reply.Unknown(Cause.UNAVAILABLE)));

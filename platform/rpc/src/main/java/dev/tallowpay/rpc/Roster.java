@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -10,7 +11,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Every slot of a cluster. Store nodes 3g, 3g+1 and 3g+2 are the replicas of shard g. */
+/**
+ * One version of the cluster's map, as a node uses it. Store nodes 3g, 3g+1 and 3g+2 are the replicas of shard g.
+ * From one version to the next a tier may gain or lose nodes at its end, and a node may get another address. Shards are
+ * only ever added.
+ */
 public final class Roster {
     public static final int REPLICAS = 3;
     private static final int MAX_LANES = 10;
@@ -18,8 +23,27 @@ public final class Roster {
     private final Map<Tier, List<Peer>> tiers = new EnumMap<>(Tier.class);
     private final Map<Tier, List<Peer>> rings = new EnumMap<>(Tier.class);
     private final boolean selfContained;
+    private final SlotTable slots;
+    private final List<Holder> later;
 
+    /** For a cluster whose slots have never moved. */
     public Roster(List<Peer> peers) {
+        this(
+                peers,
+                SlotTable.founding((int) peers.stream()
+                                .filter(peer -> peer.tier() == Tier.STORE)
+                                .count()
+                        / REPLICAS));
+    }
+
+    public Roster(List<Peer> peers, SlotTable slots) {
+        this(peers, slots, List.of());
+    }
+
+    /** @param later the holders of any generation but 0: those among the peers, and those that a seat is moving to */
+    public Roster(List<Peer> peers, SlotTable slots, List<Holder> later) {
+        this.slots = slots;
+        this.later = List.copyOf(later);
         for (Tier tier : Tier.values()) {
             tiers.put(
                     tier,
@@ -35,8 +59,8 @@ public final class Roster {
                 && machines.equals(machinesOf(Tier.LEDGER));
         List<InetAddress> order = tier(Tier.GATEWAY).stream().map(Peer::machine).toList();
         Comparator<Peer> byMachine = Comparator.comparingInt(peer -> selfContained ? order.indexOf(peer.machine()) : 0);
-        tiers.forEach((tier, slots) ->
-                rings.put(tier, slots.stream().sorted(byMachine).toList()));
+        tiers.forEach((tier, nodes) ->
+                rings.put(tier, nodes.stream().sorted(byMachine).toList()));
     }
 
     private Set<InetAddress> machinesOf(Tier tier) {
@@ -58,6 +82,21 @@ public final class Roster {
         return tiers.getOrDefault(tier, List.of());
     }
 
+    public boolean lists(Peer peer) {
+        List<Peer> tier = tier(peer.tier());
+        return (peer.index() < tier.size() && tier.get(peer.index()).equals(peer))
+                || later.stream().map(Holder::peer).anyMatch(peer::equals);
+    }
+
+    boolean hasSameNodesAs(Roster other) {
+        return tiers.equals(other.tiers) && later.equals(other.later);
+    }
+
+    public SlotTable slots() {
+        return slots;
+    }
+
+    /** The store groups. The newest may hold no slots yet. */
     public int shards() {
         return tier(Tier.STORE).size() / REPLICAS;
     }
@@ -96,6 +135,20 @@ public final class Roster {
             led.merge(replicas.get(chosen).machine(), 1, Integer::sum);
         }
         return chosen;
+    }
+
+    /** The holders of the shard's three seats, in order, and then the one that a seat is moving to, if any. */
+    public List<Holder> holders(int shard) {
+        List<Holder> holders = new ArrayList<>();
+        replicas(shard).forEach(peer -> holders.add(new Holder(peer, 0)));
+        for (Holder holder : later) {
+            if (replicas(shard).contains(holder.peer())) {
+                holders.set(holder.peer().index() % REPLICAS, holder);
+            } else if (holder.peer().index() / REPLICAS == shard) {
+                holders.add(holder);
+            }
+        }
+        return holders;
     }
 
     public List<Peer> replicas(int shard) {

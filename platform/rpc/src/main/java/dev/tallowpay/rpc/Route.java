@@ -193,6 +193,16 @@ final class Route implements Service {
         return candidate;
     }
 
+    /** Whether calls would go where they should, with no link still to be made. */
+    boolean isOpen() {
+        return findUsable(subset.preferred(0, System.currentTimeMillis())) > 0
+                && subset.nearest().stream().map(links::to).noneMatch(Link::untried);
+    }
+
+    Subset subset() {
+        return subset;
+    }
+
     private boolean isUsable(Link link) {
         Outgoing connection = link.open();
         return connection != null

@@ -2,10 +2,12 @@ package dev.tallowpay.rpc;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A {@link Node} on real sockets. */
 public final class RpcNode implements Node, AutoCloseable {
@@ -18,9 +20,12 @@ public final class RpcNode implements Node, AutoCloseable {
     private final Listener listener;
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final CallMetrics callMetrics = new CallMetrics(metrics);
-    private final Map<Tier, Service> dependencies = new EnumMap<>(Tier.class);
+    private final Map<Tier, Dependency> dependencies = new EnumMap<>(Tier.class);
     private final Messenger messenger = new LinkMessenger();
 
+    private final MapExchange maps;
+    private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
+    private volatile Roster roster;
     private InetSocketAddress address;
 
     private RpcNode(RpcSettings settings, Policy policy, WorkObserver observer) {
@@ -30,8 +35,10 @@ public final class RpcNode implements Node, AutoCloseable {
         this.observer = observer;
         handshake = new Handshake(settings.credentials());
         loop = new TurnLoop(settings.self().name(), settings.turnPause());
-        links = new Links(loop, settings, handshake, observer);
-        listener = new Listener(loop, settings, handshake);
+        roster = settings.roster();
+        maps = new MapExchange(loop);
+        links = new Links(loop, settings, handshake, observer, maps);
+        listener = new Listener(loop, settings, handshake, maps);
     }
 
     /** Starts the loop and listens on the node's address. Throws if the address cannot be had. */
@@ -86,7 +93,28 @@ public final class RpcNode implements Node, AutoCloseable {
 
     @Override
     public Roster roster() {
-        return settings.roster();
+        return roster;
+    }
+
+    @Override
+    public void onRoster(Consumer<Roster> listener) {
+        rosterListeners.add(listener);
+    }
+
+    public MapExchange maps() {
+        return maps;
+    }
+
+    /** Puts a newer roster in force. It must list this node. Call on the loop. */
+    public void follow(Roster next) {
+        boolean sameNodes = next.hasSameNodesAs(roster);
+        roster = next;
+        listener.follow(next);
+        if (!sameNodes) {
+            dependencies.values().forEach(Dependency::nodesChanged);
+            loop.after(Junction.LINGER.multipliedBy(2), () -> links.retireAllBut(roster));
+        }
+        List.copyOf(rosterListeners).forEach(each -> each.accept(next));
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a node joins its cluster.
  *
+ * @param roster the one to begin with
  * @param retryShare the retries per first attempt that this node will take
  * @param turnPause the shortest time from one busy turn of the loop to the next, in which input
  *     gathers into batches

@@ -57,7 +57,7 @@ final class Subset {
 
     static Subset of(Roster roster, Peer self, Tier to, int shard) {
         if (to == Tier.STORE) {
-            return new Subset(roster.replicas(shard), Part.WHOLE, Part.START);
+            return new Subset(roster.holders(shard).stream().map(Holder::peer).toList(), Part.WHOLE, Part.START);
         }
         if (to == self.tier()) {
             // Within a tier, everyone asks the same node about a shard.
@@ -93,6 +93,10 @@ final class Subset {
         return peers.stream()
                 .filter(peer -> peer.machine().equals(self.machine()))
                 .toList();
+    }
+
+    boolean isSameStretchAs(Subset other) {
+        return ring.equals(other.ring) && ofRing.equals(other.ofRing) && ofSubset.equals(other.ofSubset);
     }
 
     List<Peer> ring() {

@@ -89,7 +89,8 @@ class RestingLinkTest {
                 new Handshake(Credentials.of(TestCluster.SECRET)),
                 PEER,
                 from,
-                WorkObserver.NONE));
+                WorkObserver.NONE,
+                new MapExchange(loop)));
         return dialled.getLast();
     }
 

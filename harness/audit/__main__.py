@@ -41,6 +41,7 @@ def _options() -> argparse.Namespace:
         "patient do so with its default; "
         "mixed also wait, hang up and obey Retry-After (default plain)",
     )
+    add("--hosts", action="store_true", help="play three hosts, each with a folder of its own")
     add("--old-keys", action="store_true", help="send millions of keys, and each of them again")
     add("--broken", choices=broken.DEFECTS, help="audit a temporary copy with this defect")
     add("--upgrade-from", type=Path, metavar="TREE", help="begin on this release")
@@ -50,6 +51,7 @@ def _options() -> argparse.Namespace:
     add("--faults", type=Path, metavar="CSV", help="what was done during --attach, and when")
     only = parser.add_mutually_exclusive_group().add_argument
     only("--rounds", nargs="+", choices=ROUNDS, metavar="ROUND", help=f"of: {' '.join(ROUNDS)}")
+    only("--changes", action="store_true", help="only the rounds that change the cluster's shape")
     only("--trials", action="store_true", help="only the trials on a quiet cluster")
     only("--crowds", action="store_true", help="only overload, priority, fairness and tickets")
     only("--chores", action="store_true", help="only backup, keys and mistakes with folders")
@@ -102,14 +104,28 @@ def _load(options: argparse.Namespace) -> Load:
 def _plan(options: argparse.Namespace, scratch: Path, isolated: bool) -> Plan:
     tree = scratch / "tree" if options.broken else ROOT
     out = options.out or scratch / "record"
-    usual = [name for name in ROUNDS if not ROUNDS[name].only_by_name]
-    rounds = options.rounds or (OLD_KEYS_ROUNDS if options.old_keys else usual)
+    usual = [n for n, r in ROUNDS.items() if not r.only_by_name and r.changes == options.changes]
+    rounds = options.rounds or (
+        OLD_KEYS_ROUNDS if options.old_keys and not options.changes else usual
+    )
     earlier = options.upgrade_from and Upgrade(options.upgrade_from.resolve(), options.crash)
-    return Plan(tree, scratch, out, _load(options), rounds, isolated, earlier, options.old_keys)
+    return Plan(
+        tree,
+        scratch,
+        out,
+        _load(options),
+        rounds,
+        isolated,
+        earlier,
+        options.old_keys,
+        options.hosts,
+    )
 
 
 def _play(options: argparse.Namespace, plan: Plan) -> None:
-    if not (options.rounds or options.crowds or options.chores or options.old_keys):
+    if not (
+        options.rounds or options.changes or options.crowds or options.chores or options.old_keys
+    ):
         run_trials(plan.tree, plan.scratch, plan.out)
     if options.crowds:
         run_crowds(plan.tree, plan.scratch, plan.out)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from audit.command import Command
 from audit.record import Json
 
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -19,6 +20,10 @@ _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 class Void(Exception):
     """The audit could not do what it set out to, so the run proves nothing."""
+
+
+class Failure(Void):
+    """A command failed, or a node did not come back. That ends the rounds, and fails the run."""
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,12 @@ class Node:
     group: int | None
     data_dir: Path
     authority: Path
+    host: str
+    zone: int
+
+    @property
+    def seat(self) -> tuple[str, str]:
+        return self.name, self.host
 
     def admin(self, path: str, timeout_s: float = 1.0) -> str | None:
         """The page, or None if the node does not answer 200."""
@@ -61,6 +72,22 @@ def shell(*command: str | Path, stdin: str = "") -> str:
     return done.stdout
 
 
+def alive(pid: int) -> bool:
+    """A process has let go of its files only once all of its threads are gone."""
+    process = Path(f"/proc/{pid}")
+    try:
+        zombie = "\nState:\tZ" in (process / "status").read_text()
+        return not zombie or len(os.listdir(process / "task")) > 1
+    except OSError:
+        return False
+
+
+def _send(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 class Listing:
     """What a cluster's folder says, on any machine that has a copy of it."""
 
@@ -71,7 +98,7 @@ class Listing:
     def read(self) -> None:
         listing = json.loads((self.folder / "cluster.json").read_text())
         self.token_key = (self.folder / listing["token_key_file"]).read_bytes()
-        self._pids: dict[str, int] = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
+        self.pids: dict[str, int] = {n["name"]: n["pid"] for n in listing["nodes"] if n["pid"]}
         self.nodes = [
             Node(
                 n["name"],
@@ -81,12 +108,17 @@ class Listing:
                 n.get("group"),
                 self.folder / n.get("data_dir", ""),
                 self.folder / "tls" / "ca.pem",
+                n["host"],
+                n["zone"],
             )
             for n in listing["nodes"]
         ]
 
     def tier(self, tier: str) -> list[Node]:
         return [node for node in self.nodes if node.tier == tier]
+
+    def named(self, name: str) -> Node:
+        return next(node for node in self.nodes if node.name == name)
 
     def watched_nodes(self) -> list[Node]:
         """None, if the admin ports listen on the loopback of other machines."""
@@ -98,13 +130,27 @@ class Listing:
 class Cluster(Listing):
     """One that the audit starts on this machine, from the build in `tree`."""
 
-    def __init__(self, tree: Path, folder: Path, topology: Path) -> None:
-        self.tree = tree
-        shell(tree / "tallowpay", "init", "--dir", folder, "--topology", topology)
-        self.folder, self.nodes = folder, []
+    def __init__(self, tree: Path, folder: Path, topology: Path | None) -> None:
+        """Without a topology, the folder exists already."""
+        self.tree, self.root = tree, folder
+        self.folder, self.nodes, self.pids = folder, [], {}
+        if topology:
+            shell(tree / "tallowpay", "init", "--dir", folder, "--topology", topology)
+        self.topology = (folder / "topology.yaml").read_text()
+
+    @property
+    def folders(self) -> list[Path]:
+        return [self.folder]
+
+    def begin(self, name: str, *arguments: str | Path) -> Command:
+        return self.begin_on_one_host(name, *arguments)
+
+    def begin_on_one_host(self, name: str, *arguments: str | Path, host: str = "") -> Command:
+        return Command(self.tree, [[name, "--dir", self.folder, *arguments]])
 
     def command(self, name: str, *arguments: str) -> None:
-        shell(self.tree / "tallowpay", name, "--dir", self.folder, *arguments)
+        if not (command := self.begin(name, *arguments).wait()).succeeded:
+            raise Failure(str(command))
 
     def up(self) -> None:
         self.command("up")
@@ -113,6 +159,10 @@ class Cluster(Listing):
     def start(self, nodes: list[Node]) -> None:
         self.command("start", *(node.name for node in nodes))
         self.read()
+
+    @property
+    def groups(self) -> list[int]:
+        return sorted({node.group for node in self.nodes if node.group is not None})
 
     def group(self, group: int) -> list[Node]:
         return [node for node in self.nodes if node.group == group]
@@ -123,34 +173,28 @@ class Cluster(Listing):
                 if node.metric("tallowpay_store_leader"):
                     return node
             time.sleep(0.2)
-        raise Void(f"store group {group} has no leader")
+        raise Failure(f"store group {group} has no leader")
 
     def pid(self, node: Node) -> int:
-        return self._pids[node.name]
+        return self.pids[node.name]
 
     def running(self, node: Node) -> bool:
-        """A process has let go of its files only once all of its threads are gone."""
-        process = Path(f"/proc/{self._pids.get(node.name)}")
-        try:
-            zombie = "\nState:\tZ" in (process / "status").read_text()
-            return not zombie or len(os.listdir(process / "task")) > 1
-        except OSError:
-            return False
+        return node.name in self.pids and alive(self.pid(node))
 
     def signal(self, nodes: list[Node], number: signal.Signals) -> None:
-        for node in nodes:
-            with suppress(ProcessLookupError):
-                os.kill(self.pid(node), number)
+        _send([self.pid(node) for node in nodes if self.running(node)], number)
 
     @contextmanager
     def frozen(self, nodes: list[Node]) -> Iterator[None]:
-        self.signal(nodes, signal.SIGSTOP)
+        """Wakes the same processes, even if others have taken their names meanwhile."""
+        pids = list(map(self.pid, nodes))
+        _send(pids, signal.SIGSTOP)
         try:
             yield
         finally:
-            self.signal(nodes, signal.SIGCONT)
+            _send(pids, signal.SIGCONT)
 
     def kill(self, nodes: list[Node]) -> None:
-        self.signal([node for node in nodes if self.running(node)], signal.SIGKILL)
+        self.signal(nodes, signal.SIGKILL)
         while any(map(self.running, nodes)):
             time.sleep(0.01)

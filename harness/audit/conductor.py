@@ -6,18 +6,20 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from audit.archive import office
-from audit.cluster import Cluster, Void, shell
+from audit.cluster import Cluster, Failure, Void, shell
 from audit.faults import stranger
 from audit.faults.disks import Disk
 from audit.faults.network import Network
 from audit.faults.rounds import ROUNDS
 from audit.faults.stage import Stage
+from audit.fleet import Fleet
 from audit.goodput import HOLD_S, RECOVERY_LIMIT_S, Goodput
 from audit.record import Clock, write_lines
+from audit.restored import restore
 from audit.traffic import Load, Traffic
 
 ZONES = 3
-STORE_NODES = 6
+START_LIMIT_S = 30
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,11 @@ class Plan:
     isolated: bool
     upgrade: Upgrade | None
     old_keys: bool
+    several_hosts: bool
+
+    @property
+    def changes_shape(self) -> bool:
+        return any(ROUNDS[name].changes for name in self.rounds)
 
 
 class Conductor:
@@ -45,14 +52,18 @@ class Conductor:
         topology = office.TOPOLOGY if plan.old_keys else Path(__file__).with_name("topology.yaml")
         first_tree = plan.upgrade.earlier_tree if plan.upgrade else plan.tree
         self._topology = topology
-        self._cluster = Cluster(first_tree, plan.scratch / "cluster", topology)
+        kind = Fleet if plan.several_hosts else Cluster
+        self._cluster = kind(first_tree, plan.scratch / "cluster", topology)
         self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
+        self._lacking |= {} if plan.several_hosts else {"hosts": "needs --hosts"}
         self._skipped: dict[str, str] = {}
-        self._exited: list[str] = []
+        self._failures: list[str] = []
 
     def run(self) -> None:
         seed = self._plan.load.seed
-        stage = Stage(self._cluster, self._network(), self._disks(), self._clock, seed)
+        stage = Stage(
+            self._cluster, self._network(), self._disks(), self._clock, seed, self._plan.out
+        )
         if "foreign-disks" in self._plan.rounds:
             stranger.leave_data(self._plan.tree, stage.stranger, self._topology)
         try:
@@ -60,7 +71,12 @@ class Conductor:
             self._under_load(stage)
         finally:
             self._cluster.kill(self._cluster.nodes)
-            shutil.copytree(self._cluster.folder / "logs", self._plan.out / "logs")
+            for folder in self._cluster.folders:
+                shutil.copytree(folder / "logs", self._plan.out / "logs" / folder.name)
+        for backup in stage.backups:
+            self._clock.say(f"restoring {backup.folder.name}")
+            stage.probes += restore(self._plan.tree, backup, self._plan.out, self._clock)
+        write_lines(self._plan.out / "probes-of-rounds.jsonl", stage.probes)
 
     def _network(self) -> Network | None:
         try:
@@ -81,11 +97,12 @@ class Conductor:
             self._lacking["disks"] = "needs root, mkfs.ext4 and loop devices"
             self._clock.say(str(cause).strip())
             return []
-        self._cluster.folder.symlink_to(shutil.move(self._cluster.folder, disks[-1].root))
-        for index in range(STORE_NODES):
-            folder = disks[index % ZONES].root / f"store-{index}"
+        self._cluster.root.symlink_to(shutil.move(self._cluster.root, disks[-1].root))
+        self._cluster.read()
+        for node in self._cluster.tier("store"):
+            folder = disks[node.zone].root / node.name
             folder.mkdir()
-            (self._cluster.folder / folder.name).symlink_to(folder)
+            node.data_dir.symlink_to(folder)
         shell("sync", "--file-system", *(disk.root for disk in disks))
         return disks
 
@@ -96,8 +113,8 @@ class Conductor:
             if plan.old_keys
             else Traffic(self._cluster, plan.load, self._clock, plan.out)
         )
-        if plan.upgrade:
-            traffic.before_upgrade.set()
+        if plan.upgrade or plan.changes_shape:
+            traffic.keeps_replays.set()
         goodput = traffic.start()
         interrupted = ""
         try:
@@ -105,15 +122,20 @@ class Conductor:
                 self._play(name, stage, goodput)
                 if plan.upgrade and self._cluster.tree != plan.tree:
                     self._upgrade(stage, plan.upgrade)
-                    traffic.before_upgrade.clear()
+                    if not plan.changes_shape:
+                        traffic.keeps_replays.clear()
                     self._settle(stage, goodput)
         except Void as cause:
-            # What was acknowledged so far must still be there.
-            interrupted = f"{stage.round}: {cause}"
-            self._cluster.up()
-        remarks = {"skipped": self._skipped, "exited": self._exited, "interrupted": interrupted}
-        write_lines(plan.out / "probes-of-rounds.jsonl", stage.probes)
+            self._clock.say(interrupted := f"{stage.round}: {cause}")
+            self._failures += [interrupted] * isinstance(cause, Failure)
+            # What was acknowledged so far must still be there, whether or not this succeeds.
+            self._cluster.begin("up").wait(START_LIMIT_S)
+            self._cluster.read()
+        remarks = {"skipped": self._skipped, "exited": self._failures, "interrupted": interrupted}
         traffic.finish(stage.log, remarks)
+        if plan.changes_shape and not plan.old_keys:
+            stage.round = "the end"
+            stage.take_backup(last=True)
 
     def _upgrade(self, stage: Stage, upgrade: Upgrade) -> None:
         """Under load. After a crash, the new build has the earlier one's log to replay."""
@@ -128,7 +150,7 @@ class Conductor:
             self._cluster.up()
 
     def _play(self, name: str, stage: Stage, goodput: Goodput) -> None:
-        if reason := self._lacking.get(ROUNDS[name].needs):
+        if reason := next(filter(None, map(self._lacking.get, ROUNDS[name].needs.split())), ""):
             self._skipped[name] = reason
             self._clock.say(f"{name} is skipped: it {reason}")
             return
@@ -145,5 +167,5 @@ class Conductor:
                 break
             time.sleep(0.2)
         if dead := [node for node in self._cluster.nodes if not self._cluster.running(node)]:
-            self._exited += [f"{node.name} exited by itself in {stage.round}" for node in dead]
+            self._failures += [f"{node.name} exited by itself in {stage.round}" for node in dead]
             self._cluster.start(dead)

@@ -13,8 +13,12 @@ Json = dict[str, Any]
 WRITES = frozenset({"checkout", "refund", "top_up", "cart_add", "cart_remove", "price"})
 BUSY_STATUSES = frozenset({429, 503, 504})
 SILENT = 0
+# The file from which callers learn of new gateways.
+GATEWAYS = "gateways.json"
 # An attempt with a longer deadline may wait at the gateway.
 WAITS_OVER_S = 11
+# Kinds of fault through which the cluster is to serve on. A resize also loses no request.
+CHANGE, RESIZE = "change", "resize"
 
 
 class Manner(StrEnum):

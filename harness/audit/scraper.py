@@ -5,22 +5,26 @@ import threading
 from abc import ABC, abstractmethod
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from typing import Generic, TypeVar
 
-from audit.cluster import Node
+from audit.cluster import Listing, Node
 from audit.record import Checkup, Clock, Sample
 
 _RECEIVED = re.compile(r'^tallowpay_calls_received_total\{.*flow="(\w+)".*\} (\S+)$', re.M)
 _DEMAND = re.compile(r'^tallowpay_edge_attempts_total\{.*kind="(first)".*\} (\S+)$', re.M)
 _BACKGROUND_FLOWS = ("settlement", "price_feed")
 
+_MOST_NODES = 64
+
 _Reading = TypeVar("_Reading")
 
 
 class _Watcher(threading.Thread, ABC, Generic[_Reading]):
-    def __init__(self, nodes: list[Node], clock: Clock) -> None:
+    def __init__(self, cluster: Listing, clock: Clock) -> None:
         super().__init__(daemon=True)
-        self._nodes, self._clock = nodes, clock
+        self._cluster, self._clock = cluster, clock
+        self._nodes = cluster.watched_nodes()
         self._finished = threading.Event()
         self._readings: list[_Reading] = []
 
@@ -29,8 +33,9 @@ class _Watcher(threading.Thread, ABC, Generic[_Reading]):
         """Asks every node once."""
 
     def run(self) -> None:
-        with ThreadPoolExecutor(len(self._nodes) or 1) as pool:
+        with ThreadPoolExecutor(_MOST_NODES) as pool:
             while self._nodes and not self._finished.wait(0.5):
+                self._nodes = self._cluster.watched_nodes()
                 self._readings += self._look(pool)
 
     def finish(self) -> list[_Reading]:
@@ -49,8 +54,8 @@ def _received(node: Node) -> float | None:
 
 
 class Scraper(_Watcher[Sample]):
-    def __init__(self, nodes: list[Node], clock: Clock) -> None:
-        super().__init__(nodes, clock)
+    def __init__(self, cluster: Listing, clock: Clock) -> None:
+        super().__init__(cluster, clock)
         self._last: dict[str, float] = {}
         self._totals: Counter[str] = Counter()
 
@@ -60,7 +65,7 @@ class Scraper(_Watcher[Sample]):
         for node, count in zip(self._nodes, counts):
             if count is not None:
                 # A counter that fell belongs to a new process.
-                before = self._last.get(node.name, 0.0)
+                before = self._last.get(node.name, count)
                 self._totals[node.tier] += int(count - before if count >= before else count)
                 self._last[node.name] = count
         silent = [node.name for node, count in zip(self._nodes, counts) if count is None]
@@ -68,8 +73,10 @@ class Scraper(_Watcher[Sample]):
 
 
 class Prober(_Watcher[Checkup]):
+    _paths = cycle(("/livez", "/readyz"))
+
     def _look(self, pool: ThreadPoolExecutor) -> list[Checkup]:
-        path = ("/livez", "/readyz")[len(self._readings) // len(self._nodes) % 2]
+        path = next(self._paths)
         return list(pool.map(lambda node: self._probe(node, path), self._nodes))
 
     def _probe(self, node: Node, path: str) -> Checkup:

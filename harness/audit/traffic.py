@@ -19,6 +19,7 @@ WARM_UP_S = 13
 # This leaves a process room for the greetings that follow a silence.
 RATE_PER_WORKER = 300
 TLS_COST = 4
+READ_BACK_LIMIT_S = 400
 
 
 @dataclass(frozen=True)
@@ -33,7 +34,7 @@ class Traffic:
         self._cluster, self._load, self._clock, self._out = cluster, load, clock, out
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
-        self.before_upgrade = forking.Event()
+        self.keeps_replays = forking.Event()
         callers = CALLERS[load.callers]
         cost = TLS_COST if cluster.tier("gateway")[0].url.startswith("https") else 1
         count = -(-load.rate_per_s * cost * callers.cost // RATE_PER_WORKER)
@@ -50,13 +51,13 @@ class Traffic:
                 tally=Tally(),
                 trading=forking.Event(),
                 stop=self._stop,
-                before_upgrade=self.before_upgrade,
+                keeps_replays=self.keeps_replays,
             )
             for index in range(count)
         ]
         self._workers = [forking.Process(target=work, args=(j,), daemon=True) for j in self._jobs]
-        self._scraper = Scraper(cluster.watched_nodes(), clock)
-        self._prober = Prober(cluster.watched_nodes(), clock)
+        self._scraper = Scraper(cluster, clock)
+        self._prober = Prober(cluster, clock)
 
     def start(self) -> Goodput:
         """Returns once the cluster is warm."""
@@ -79,7 +80,7 @@ class Traffic:
         self._stop.set()
         self._clock.say("reading everything back")
         for worker in self._workers:
-            worker.join(180)
+            worker.join(READ_BACK_LIMIT_S)
             if worker.exitcode != 0:
                 raise Void("a load process did not finish")
         # Last, so that nobody can judge a record that is still being written.

@@ -25,7 +25,7 @@ class Office:
         forking = multiprocessing.get_context("fork")
         self._stop = forking.Event()
         # The clerks send every key again in any case.
-        self.before_upgrade = forking.Event()
+        self.keeps_replays = forking.Event()
         self._tallies = [Tally() for _ in range(CLERKS)]
         self._clerks = [
             forking.Process(target=self._work, args=(index,), daemon=True)

@@ -3,7 +3,7 @@
 from audit.checks.finding import Finding
 from audit.checks.history import SETTLING_S, History
 from audit.goodput import RECOVERY_LIMIT_S
-from audit.record import Attempt, Fault
+from audit.record import RESIZE, Attempt, Fault
 
 # An autoscaler's usual tolerance, over about the time between its looks.
 MOST_EXCESS_DEMAND = 1.1
@@ -58,7 +58,7 @@ def demand(history: History) -> Finding:
 def gentle_restarts(history: History) -> Finding:
     finding = Finding("a node that is stopped loses no request", "attempts")
     for fault in history.faults:
-        if fault.kind == "stop and start":
+        if fault.kind in ("stop and start", RESIZE):
             starved = history.starved(fault.start, fault.end)
             for call in history.between(fault.start, fault.end):
                 for attempt in call.attempts if not call.abandoned else ():

@@ -11,6 +11,7 @@ from audit.checks.answers import answers, probes
 from audit.checks.balances import Accounts, balances
 from audit.checks.books import Books, conservation, exactly_once, feeds
 from audit.checks.carts import carts
+from audit.checks.changes import steady_through_changes
 from audit.checks.deadlines import deadlines
 from audit.checks.declines import declines
 from audit.checks.finding import Finding, percentile
@@ -41,6 +42,7 @@ def findings_of(history: History) -> list[Finding]:
         amplification(history),
         deadlines(history, keys),
         *recovery(history),
+        steady_through_changes(history),
         spared_by_the_ledger(history),
         served_after_waiting(history),
         hang_ups(history, keys),
@@ -63,7 +65,7 @@ def findings_of(history: History) -> list[Finding]:
 
 def _old_keys(history: History) -> Finding:
     """The final writes are replays. `Keys` compares their answers with the first ones."""
-    finding = Finding("every key of the earlier release replays", "writes")
+    finding = Finding("every key replays after an upgrade or a change", "writes")
     for call in (call for call in history.final if call.kind in WRITES):
         answer = call.answer
         known = answer and (answer.status == 410 or "idempotent-replayed" in answer.headers)

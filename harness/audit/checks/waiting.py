@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.checks.deadlines import blocks
-from audit.checks.finding import Finding
+from audit.checks.finding import Finding, percentile
 from audit.checks.history import History, PlayedRound
 from audit.checks.keys import Keys
 from audit.record import SILENT, WAITS_OVER_S, WRITES, Attempt, Call, Fault, Manner
@@ -13,6 +13,8 @@ from audit.record import SILENT, WAITS_OVER_S, WRITES, Attempt, Call, Fault, Man
 # A backlog takes this many times its stall to clear.
 CLEARING = 7
 LEAST_SERVED = 0.99
+# Nobody waits much longer than the stall.
+MOST_WAIT = 1.25
 LEAST_LET_IN = 0.9
 # A gateway takes a moment to notice a stall, and then goes on sending a few requests as probes.
 NOTICING_S = 1.0
@@ -35,21 +37,22 @@ def _alone(history: History, fault: Fault) -> bool:
     return fault.kind in _TIER_STALLS and sum(f.round == fault.round for f in history.faults) == 1
 
 
-def _longest_wait_s(history: History, attempt: Attempt) -> float:
-    """A deadline must also cover the queue ahead, which is no longer than the recent faults."""
-    recent = (f for f in history.faults if f.start < attempt.sent)
-    spans = ((min(f.end, attempt.sent) - f.start, attempt.sent - f.end) for f in recent)
-    return WAITS_OVER_S + sum(length for length, ago in spans if ago < CLEARING * length)
+def _queue_s(history: History, time: float) -> float:
+    """The queue is no longer than the recent faults. A deadline must cover it as well."""
+    recent = (f for f in history.faults if f.start < time)
+    spans = ((min(f.end, time) - f.start, time - f.end) for f in recent)
+    return sum(length for length, ago in spans if ago < CLEARING * length)
 
 
 def served_after_waiting(history: History) -> Finding:
-    finding = Finding("a long deadline outlasts a stall", "stalls")
+    finding = Finding("a long deadline outlasts a stall", "shares and waits")
     shares = []
     for fault in (fault for fault in history.faults if _alone(history, fault)):
         waiters = [
             (call, attempt)
             for call, attempt in _stalled(history, fault)
-            if not call.abandoned and attempt.deadline_s > _longest_wait_s(history, attempt)
+            if not call.abandoned
+            and attempt.deadline_s > WAITS_OVER_S + _queue_s(history, attempt.sent)
         ]
         if len(waiters) >= LEAST_CASES:
             unserved = [call for call, attempt in waiters if not attempt.definite]
@@ -57,6 +60,10 @@ def served_after_waiting(history: History) -> Finding:
             what = f"{len(unserved)} of {len(waiters)} were not served in {fault.round}"
             starved = history.starved(fault.start, fault.end + WAITS_OVER_S)
             finding.require(shares[-1] >= LEAST_SERVED, what, *unserved[:3], starved=starved)
+            wait_s = percentile([a.ended - a.sent for _, a in waiters], LEAST_SERVED)
+            limit_s = MOST_WAIT * _queue_s(history, fault.end) + NOTICING_S
+            what = f"waits had a p99 of {wait_s:.1f} s in {fault.round}, not {limit_s:.1f} s"
+            finding.require(wait_s <= limit_s, what, starved=starved)
     finding.note = f"at least {min(shares):.1%} served" if shares else ""
     return finding
 
@@ -83,6 +90,7 @@ def hang_ups(history: History, keys: Keys) -> Finding:
 
 def booked_returns(history: History) -> list[Finding]:
     return [
+        _let_in(history, Manner.POLITE, "a ticket is good where it was given"),
         _let_in(history, Manner.ROAMING, "a ticket is good at any gateway"),
         _let_in(history, Manner.OBEDIENT, "a caller who comes when told needs no ticket"),
     ]
@@ -93,8 +101,8 @@ def _let_in(history: History, manner: Manner, promise: str) -> Finding:
     returns: dict[str, list[tuple[Call, Attempt]]] = defaultdict(list)
     for call in (call for call in history.organic if call.manner == manner):
         for refusal, retry in pairwise(call.attempts):
-            elsewhere = manner == Manner.OBEDIENT or retry.gateway != refusal.gateway
-            if "retry-ticket" in refusal.headers and elsewhere:
+            counts = manner != Manner.ROAMING or retry.gateway != refusal.gateway
+            if "retry-ticket" in refusal.headers and counts:
                 if played := _booking_round(history, manner, refusal, retry):
                     returns[played.name].append((call, retry))
     shares = []
@@ -117,7 +125,13 @@ def _booking_round(
     begun = [played for played in history.rounds if played.start <= retry.sent]
     if not begun or refusal.ended < begun[-1].start or not history.healthy(retry.sent, retry.ended):
         return None
-    # Without a ticket the booking is only in the gateways' memory.
-    harmed = (node for f in history.faults if f.round == begun[-1].name for node in f.nodes)
-    forgotten = manner == Manner.OBEDIENT and any(node.startswith("gateway") for node in harmed)
-    return None if forgotten else begun[-1]
+    return None if manner == Manner.OBEDIENT and _forgotten(history, refusal, retry) else begun[-1]
+
+
+def _forgotten(history: History, refusal: Attempt, retry: Attempt) -> bool:
+    """Without a ticket the booking is only in the gateways' memory, and ends with the last one."""
+    return any(
+        refusal.ended < fault.end < retry.sent and history.gateways <= set(fault.nodes)
+        for fault in history.faults
+        if not fault.kind.startswith("freeze")
+    )

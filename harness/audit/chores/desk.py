@@ -7,6 +7,7 @@ from pathlib import Path
 from audit.caller import Caller
 from audit.chores.till import Sale, Till
 from audit.cluster import Cluster, Node
+from audit.faults.folders import files_in
 from audit.load.http1 import Http1
 from audit.record import Clock
 
@@ -53,6 +54,16 @@ class Desk:
 
     def set_aside(self, nodes: list[Node], name: str) -> dict[Node, Path]:
         return {n: shutil.copytree(n.data_dir, self.scratch / name / n.name) for n in nodes}
+
+    def require_private(self, *others: Path) -> None:
+        """The cluster's folder is no cover: data may be mounted elsewhere, and a key handed on."""
+        folder = self.cluster.folder
+        stores = [node.data_dir for node in self.cluster.tier("store")]
+        for top in [*folder.glob("*.key"), folder / "logs", *stores, *others]:
+            for path in files_in(top) if top.is_dir() else [top]:
+                way = [path, *(parent for parent in path.parents if parent.is_relative_to(top))]
+                closed = any(not step.stat().st_mode & 0o077 for step in way)
+                self.caller.note(closed, str(path), "for its owner alone", oct(path.stat().st_mode))
 
     def require_all_paid(self, what: str, sales: list[Sale]) -> None:
         failed = [sale.attempt for sale in sales if sale.attempt.status != 201]

@@ -4,18 +4,19 @@ import asyncio
 import shutil
 
 from audit.chores.desk import Desk
+from audit.cluster import shell
 from audit.faults import folders
 
 FAILED = (1, 2)
 
 
 async def private_data(desk: Desk) -> None:
-    folder = desk.cluster.folder
-    data = [folder / "logs", *(node.data_dir for node in desk.cluster.tier("store"))]
-    for path in [*folder.glob("*.key"), *(f for part in data for f in folders.files_in(part))]:
-        way = [path, *(parent for parent in path.parents if parent.is_relative_to(folder))]
-        closed = any(not step.stat().st_mode & 0o077 for step in way)
-        desk.caller.note(closed, str(path), "for its owner alone", oct(path.stat().st_mode))
+    """As it is made, and after a start from a careless copy, in which everything was open."""
+    desk.require_private()
+    await desk.down()
+    shell("chmod", "--recursive", "go+rX", desk.cluster.folder)
+    await desk.up()
+    desk.require_private()
 
 
 async def copied_folder(desk: Desk) -> None:

@@ -91,6 +91,7 @@ async def backup(desk: Desk) -> None:
     if not cluster.folder.exists():
         return
     await desk.up()
+    desk.require_private(saved)
     await desk.books(0)
     await desk.till.reconcile("after a restore", forgets_after=began)
     async with desk.till.trading() as sales:

@@ -20,7 +20,7 @@ SHOPPERS, MERCHANTS = 2000, 256
 SLOW_S = 0.1
 LATE_S = 0.05
 _HOSES = 8
-_MOST_SECONDS = 200
+_MOST_SECONDS = 300
 
 # The last two are new checkouts that are marked as retries: by everybody, and by one shopper.
 Stream = IntEnum(

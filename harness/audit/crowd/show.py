@@ -15,9 +15,12 @@ from audit.load.http1 import Http1
 from audit.record import Clock, write_lines
 
 LEAST_CPUS = 6
-_PUMPS = 3
+# The first and the third carry the cluster. A pump sends up to 40,000 requests a second.
+_CLUSTER_CPUS = 3
+_MOST_PUMPS = 8
 # Compiling takes about this long, and would take much longer on one CPU.
 _WARM_UP_S = 30
+_FIRST_RATE_PER_S = 3000.0
 _SELLERS = [f"merchant:m{index}" for index in range(MERCHANTS)] + ["merchant:hot"]
 
 
@@ -32,7 +35,7 @@ def run_crowds(tree: Path, scratch: Path, out: Path) -> None:
         cluster.up()
         asyncio.run(_stock_up(_caller(cluster, clock)))
         review = Review()
-        with Flood(cluster, cpus[-_PUMPS:]) as flood:
+        with Flood(cluster, cpus[_CLUSTER_CPUS:][:_MOST_PUMPS]) as flood:
             flood.offer(_WARM_UP_S, dict.fromkeys(Stream, 1500.0) | {Stream.CHECKOUT: 5000})
             for node in cluster.nodes:
                 cpu = cpus[0] if node.tier == "gateway" else cpus[2]
@@ -63,7 +66,7 @@ async def _takings(caller: Caller) -> int:
 
 def _capacity_per_s(flood: Flood) -> tuple[float, int]:
     """The highest rate with at most 1% refused and 100 ms of backlog; and the best goodput."""
-    rate, held, misses = 3000.0, 0.0, 0
+    rate, held, misses = _FIRST_RATE_PER_S, 0.0, 0
     steps = []
     while misses < 3:
         steps.append(span := flood.offer(1, {Stream.CHECKOUT: rate}))
@@ -78,6 +81,9 @@ def _capacity_per_s(flood: Flood) -> tuple[float, int]:
 
 
 def _perform(flood: Flood, cluster: Cluster, clock: Clock, review: Review) -> Span:
+    # The first refusals cause compiling on the one CPU, which ends a search at half the capacity.
+    _capacity_per_s(flood)
+    flood.offer(3, {Stream.CHECKOUT: _FIRST_RATE_PER_S})
     # One hiccup can end the search early, so the overload is sized by the best second.
     capacity, best = _capacity_per_s(flood)
     crush = flood.offer(20, {Stream.CHECKOUT: 3 * best})

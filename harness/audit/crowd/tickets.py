@@ -16,8 +16,7 @@ ORDER = {"merchant": "box", "items": [{"sku": "a", "quantity": 1}], "expected_to
 HONEST = ("as told", "on time, unmarked")
 _USES = (*HONEST, "forged", "for another key", "early", "late", "early, unmarked")
 _ARRIVING_S = 0.4
-# A caller who is on time needs no ticket, so a forgery could only help one who is not.
-_OFFSETS_S = {"early": -0.25, "early, unmarked": -0.25, "forged": -0.25, "late": 3.25}
+_OFFSETS_S = {"early": -0.25, "early, unmarked": -0.25, "late": 3.25}
 # Retries are thinned for a second after a stall, so the first slots prove nothing.
 _LEAST_WAIT_S = 2.0
 
@@ -59,9 +58,11 @@ class TicketHolders:
         due = refusal.ended + hint_s(refusal) + _OFFSETS_S.get(use, 0)
         await asyncio.sleep(due - self._clock.now())
         right = {"Attempt": "2", "Retry-Ticket": ticket}
+        # A key that is on time needs no ticket, so a forgery can only help one without a slot.
+        unbooked = right | {"Idempotency-Key": f"other{index}"}
         headers = {
-            "forged": right | {"Retry-Ticket": _altered(ticket, index // len(_USES))},
-            "for another key": right | {"Idempotency-Key": f"other{index}"},
+            "forged": unbooked | {"Retry-Ticket": _altered(ticket, index // len(_USES))},
+            "for another key": unbooked,
             "on time, unmarked": {"Attempt": "1"},
             "early, unmarked": {"Attempt": "1"},
         }.get(use, right)

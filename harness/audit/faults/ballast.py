@@ -13,7 +13,7 @@ _GIVE_UP_S = 180
 
 def outgrow_log(cluster: Cluster) -> int:
     """Replays one top-up, with every name as long as it may be. Returns the shard that took it."""
-    body = cluster.folder.parent / "ballast.json"
+    body = cluster.root.parent / "ballast.json"
     body.write_text(json.dumps({"shopper": "s" * 128, "amount": 1}))
     headers = {
         "Authorization": "Bearer " + token(cluster.token_key, "operator:" + "o" * 128),
@@ -33,7 +33,7 @@ def outgrow_log(cluster: Cluster) -> int:
             if _KEPT_BYTES < longest[node] > size:
                 trimmed.add(node)
             longest[node] = max(longest[node], size)
-        for group in (0, 1):
+        for group in cluster.groups:
             if trimmed.issuperset(cluster.group(group)):
                 return group
     raise Void(f"no log lost its beginning in {_GIVE_UP_S} s")

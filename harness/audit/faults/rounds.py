@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from audit.changes import growth, hosts, seats, tiers
 from audit.cluster import Node, Void
 from audit.faults import wrong_disks
 from audit.faults.ballast import outgrow_log
@@ -72,25 +73,18 @@ def lost_disks(stage: Stage) -> None:
     B and C are then a majority that lacks acknowledged writes. One group's B gets an empty
     disk, and the other's an old one.
     """
-    groups = [
-        stage.random.sample(stage.cluster.group(g), 3) for g in stage.random.sample((0, 1), 2)
-    ]
+    groups = [stage.random.sample(stage.cluster.group(g), 3) for g in stage.some_groups()]
     a, b, c = ([group[role] for group in groups] for role in range(3))
     backups = [None, stage.back_up(b[1])]
     with stage.fault("lost disks", a + b + c):
         stage.cluster.kill(c)
         time.sleep(2.5)
-        stage.cluster.kill(a + b)
-        for node, backup in zip(b, backups):
-            stage.replace_disk(node, backup)
-        stage.cluster.start(b + c)
-        time.sleep(4)
-        stage.cluster.start(a)
+        stage.lose_disks(a, b, c, backups)
 
 
 def replaced_disks(stage: Stage) -> None:
     """Each group's leader returns with an empty or an old disk; then nodes are restarted gently."""
-    leaders = [stage.cluster.leader(group) for group in stage.random.sample((0, 1), 2)]
+    leaders = [stage.cluster.leader(group) for group in stage.some_groups()]
     backups = [None, stage.back_up(leaders[1])]
     time.sleep(1)
     with stage.down("replaced disks", leaders):
@@ -138,6 +132,7 @@ class Round:
     play: Callable[[Stage], None]
     needs: str = ""
     only_by_name: bool = False
+    changes: bool = False
 
 
 ROUNDS = {
@@ -162,5 +157,21 @@ ROUNDS = {
         Round(blackout, needs="disks"),
         Round(rolling_restart, only_by_name=True),
         Round(checkpoints, needs="h2load", only_by_name=True),
+        Round(tiers.resized_tiers, changes=True),
+        Round(seats.dead_zone, changes=True),
+        Round(seats.outvoted_disks, changes=True),
+        Round(seats.replaced_replicas, changes=True),
+        Round(hosts.added_host, needs="hosts", changes=True),
+        Round(hosts.interrupted_move, needs="hosts", changes=True),
+        Round(hosts.crashes_in_a_move, needs="hosts", changes=True),
+        Round(hosts.blackout_in_a_move, needs="hosts disks", changes=True),
+        Round(growth.interrupted_growth, changes=True),
+        Round(growth.crashes_in_growth, changes=True),
+        Round(growth.silence_in_growth, needs="network", changes=True),
+        Round(growth.stale_routes, changes=True),
+        Round(growth.lost_disks_in_growth, changes=True),
+        Round(growth.blackout_in_growth, needs="disks", changes=True),
+        Round(growth.more_groups, changes=True),
+        Round(hosts.missing_host, needs="hosts", changes=True),
     )
 }

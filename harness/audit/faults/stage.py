@@ -1,5 +1,6 @@
 """The single steps of which rounds are made, and the log of when each was in force."""
 
+import json
 import random
 import shutil
 import signal
@@ -9,16 +10,27 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from audit.caller import Probe
-from audit.cluster import Cluster, Node, Void, shell
+from audit.cluster import Cluster, Failure, Node, shell
+from audit.command import Command
 from audit.faults import folders
 from audit.faults.disks import Disk
 from audit.faults.network import Network
-from audit.record import Clock, Fault
+from audit.record import GATEWAYS, Clock, Fault
+from audit.restored import Backup
+
+MOST_ELECTIONS = 4
+ELECTION_S = 1.0
 
 
 class Stage:
     def __init__(
-        self, cluster: Cluster, network: Network | None, disks: list[Disk], clock: Clock, seed: int
+        self,
+        cluster: Cluster,
+        network: Network | None,
+        disks: list[Disk],
+        clock: Clock,
+        seed: int,
+        out: Path,
     ) -> None:
         self.cluster = cluster
         # The last holds the cluster's folder, and the others the stores' data.
@@ -27,7 +39,10 @@ class Stage:
         self.round = ""
         self.log: list[Fault] = []
         self.probes: list[Probe] = []
-        self.stranger = cluster.folder.parent / "stranger"
+        self.backups: list[Backup] = []
+        self.scratch = cluster.root.parent
+        self.stranger = self.scratch / "stranger"
+        self._out = out
         self.say = clock.say
         self._network = network
         self._clock = clock
@@ -37,8 +52,29 @@ class Stage:
         assert self._network, "rounds that cut links are skipped without a network"
         return self._network
 
-    def note(self, held: bool, what: str, expected: str, got: object) -> None:
-        self.probes.append(Probe(self.round, what, expected, str(got)[:400], held))
+    def note(
+        self, held: bool, what: str, expected: str, got: object, topic: str = "", figure: str = ""
+    ) -> None:
+        probe = Probe(topic or self.round, what, expected, str(got)[-600:], held, figure)
+        self.probes.append(probe)
+
+    def keep_output(self, command: Command) -> None:
+        with (self._out / "commands.txt").open("a") as kept:
+            kept.write(f"{self._clock.now():.1f} {self.round}: {command.codes}\n{command.output}\n")
+
+    def publish_gateways(self) -> None:
+        draft = self._out / "draft"
+        draft.write_text(json.dumps({n.name: n.url for n in self.cluster.tier("gateway")}))
+        draft.rename(self._out / GATEWAYS)
+
+    def take_backup(self, last: bool = False) -> None:
+        backup = Backup(self.scratch / f"backup-{len(self.backups)}", self._clock.now(), last)
+        command = self.cluster.begin_on_one_host("backup", "--out", backup.folder).wait()
+        self.note(command.succeeded, f"a backup in {self.round}", "0", command, "restored")
+        self.backups += [backup] * command.succeeded
+
+    def some_groups(self) -> list[int]:
+        return self.random.sample(self.cluster.groups, 2)
 
     def any(self, tier: str) -> Node:
         return self.random.choice(self.cluster.tier(tier))
@@ -49,8 +85,11 @@ class Stage:
     @contextmanager
     def fault(self, kind: str, nodes: list[Node]) -> Iterator[None]:
         start = self._clock.now()
-        yield
-        self.log.append(Fault(self.round, kind, [n.name for n in nodes], start, self._clock.now()))
+        try:
+            yield
+        finally:
+            names = [node.name for node in nodes]
+            self.log.append(Fault(self.round, kind, names, start, self._clock.now()))
 
     def freeze_tier(self, tier: str, seconds: float) -> None:
         self.freeze(self.cluster.tier(tier), seconds, f"freeze {tier}")
@@ -71,15 +110,36 @@ class Stage:
         with self.down("crash", nodes):
             time.sleep(seconds)
 
-    def cut_power(self, nodes: list[Node], disks: list[Disk]) -> None:
+    def cut_power(self, nodes: list[Node], disks: list[Disk], *commands: Command) -> None:
         with self.fault("power loss", nodes):
             self.cluster.signal(nodes, signal.SIGSTOP)
+            for command in commands:
+                command.interrupt()
             for disk in disks:
                 disk.cut_power()
             self.cluster.kill(nodes)
             for disk in disks:
                 disk.restore_power()
             self.cluster.start(nodes)
+
+    def lose_disks(
+        self, a: list[Node], b: list[Node], c: list[Node], backups: list[Path | None]
+    ) -> None:
+        """With C dead already: kills A and B, puts the backups in B's place, and starts A last."""
+        self.cluster.kill(a + b)
+        for node, backup in zip(b, backups):
+            self.replace_disk(node, backup)
+        self.cluster.start(b + c)
+        time.sleep(4)
+        self.cluster.start(a)
+
+    def make_lead(self, node: Node) -> None:
+        """A follower with wrong data answers nobody."""
+        for _ in range(MOST_ELECTIONS):
+            if (leader := self.cluster.leader(node.group or 0)) == node:
+                return
+            self.freeze([leader], ELECTION_S)
+            time.sleep(ELECTION_S)
 
     def restart_gently(self, nodes: list[Node]) -> None:
         with self.fault("stop and start", nodes):
@@ -88,7 +148,7 @@ class Stage:
 
     def back_up(self, node: Node) -> Path:
         """A copy of the node's folder as a crash would leave it."""
-        copy = self.cluster.folder.parent / f"{self.round}-{node.name}"
+        copy = self.scratch / f"{self.round}-{node.name}"
         with self.cluster.frozen([node]), self.fault("backup", [node]):
             time.sleep(0.05)
             shutil.copytree(node.data_dir, copy)
@@ -119,5 +179,5 @@ class Stage:
         give_up = self._clock.now() + 30
         while not condition():
             if self._clock.now() > give_up:
-                raise Void(f"{node.name} has not {what} in 30 s")
+                raise Failure(f"{node.name} has not {what} in 30 s: {node.status()}")
             time.sleep(0.2)

@@ -10,13 +10,11 @@ from audit.faults.stage import Stage
 
 # Time enough to start, and to take part if it is going to.
 TRIAL_S = 8
-MOST_ELECTIONS = 4
-ELECTION_S = 1.0
 
 
 def foreign_disks(stage: Stage) -> None:
     """One leader gets another cluster's folder for the same seat, and one the other shard's."""
-    leaders = [stage.cluster.leader(group) for group in stage.random.sample((0, 1), 2)]
+    leaders = [stage.cluster.leader(group) for group in stage.some_groups()]
     neighbour = next(n for n in stage.cluster.group(leaders[0].group or 0) if n != leaders[0])
     sources = [stage.stranger / leaders[0].name, stage.back_up(neighbour)]
     with stage.fault("foreign disks", leaders):
@@ -49,7 +47,7 @@ def mixed_disks(stage: Stage) -> None:
     def turn_back(part: str) -> Callable[[Node], None]:
         return lambda node: folders.replace(node.data_dir / part, copies[node] / part)
 
-    victims = [stage.cluster.leader(group) for group in stage.random.sample((0, 1), 2)]
+    victims = [stage.cluster.leader(group) for group in stage.some_groups()]
     copies: dict[Node, Path] = {node: stage.back_up(node) for node in victims}
     time.sleep(2)
     _damage(stage, "mixed disks", [turn_back("log"), turn_back("state")], victims)
@@ -66,7 +64,7 @@ def _damage(
     stage: Stage, kind: str, harms: list[Callable[[Node], None]], victims: list[Node] | None = None
 ) -> None:
     """A replica may mend itself, or stay out. One that says it is ready is made to lead."""
-    victims = victims or [stage.cluster.leader(group) for group in stage.random.sample((0, 1), 2)]
+    victims = victims or [stage.cluster.leader(group) for group in stage.some_groups()]
     with stage.fault(kind, victims):
         # A clean stop, so that the state is in its files.
         stage.cluster.command("stop", *(node.name for node in victims))
@@ -82,15 +80,7 @@ def _damage(
             stage.rebuild(unready)
     _await_all(stage, victims)
     for node in victims:
-        _make_lead(stage, node)
-
-
-def _make_lead(stage: Stage, node: Node) -> None:
-    for _ in range(MOST_ELECTIONS):
-        if (leader := stage.cluster.leader(node.group or 0)) == node:
-            return
-        stage.freeze([leader], ELECTION_S)
-        time.sleep(ELECTION_S)
+        stage.make_lead(node)
 
 
 def _await_all(stage: Stage, nodes: list[Node]) -> None:

@@ -59,12 +59,12 @@ class Devices:
         call.abandoned = True
         await self._anywhere(call, self.random.uniform(0, LONGEST_GLANCE_S))
 
-    async def insist(self, call: Call) -> None:
-        """Marks nothing, but waits as long as it is told to, and does not give up."""
-        give_up = self.clock.now() + INSISTENCE_S
-        while self.clock.now() < give_up:
+    async def insist(self, call: Call, patience_s: float) -> None:
+        """Marks nothing, but waits as long as it is told to."""
+        give_up = self.clock.now() + patience_s
+        while True:
             attempt = await self._anywhere(call)
-            if attempt and attempt.definite:
+            if (attempt and attempt.definite) or self.clock.now() >= give_up:
                 return
             await asyncio.sleep(hint_s(attempt) if attempt and attempt.status else 0.5)
 

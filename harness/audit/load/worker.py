@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import json
 import os
 import random
 from collections import Counter
@@ -12,17 +13,17 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any, TextIO
 
-from audit.cluster import Listing
+from audit.cluster import Listing, Node
 from audit.goodput import ARRIVED, GOOD, Tally
 from audit.load import requests
 from audit.load.callers import Callers
-from audit.load.devices import Devices
+from audit.load.devices import INSISTENCE_S, Devices
 from audit.load.http1 import Http1
 from audit.load.http2 import Http2
 from audit.load.market import Market
 from audit.load.polite import PoliteCall
 from audit.load.wire import Gateway
-from audit.record import WRITES, Call, Clock, Manner
+from audit.record import GATEWAYS, WRITES, Call, Clock, Manner
 
 ABANDONED_SHARE = 0.01
 FOLLOW_PAUSE_S = 0.2
@@ -44,7 +45,7 @@ class Assignment:
     trading: Event
     stop: Event
     # While it is set, each settled write is put by to be sent again at the end.
-    before_upgrade: Event
+    keeps_replays: Event
 
 
 def work(job: Assignment) -> None:
@@ -62,8 +63,7 @@ def work(job: Assignment) -> None:
 class _Worker:
     def __init__(self, job: Assignment, calls: TextIO, final: TextIO) -> None:
         self._job, self._calls, self._final = job, calls, final
-        protocol = Http2 if job.http2 else Http1
-        gateways: list[Gateway] = [protocol(n, job.clock) for n in job.cluster.tier("gateway")]
+        gateways = list(map(self._gateway, job.cluster.tier("gateway")))
         self._devices = Devices(job.name, gateways, job.cluster.token_key, job.clock, job.seed)
         self._market = Market(job.name, job.seed, self._send)
         self._random = random.Random(f"{job.seed} {job.name} callers")
@@ -72,6 +72,10 @@ class _Worker:
         self._tasks: set[asyncio.Task[None]] = set()
         self._early_closes = 0
         self._late_s = 0.0
+        self._insistence_s = INSISTENCE_S
+
+    def _gateway(self, node: Node) -> Gateway:
+        return (Http2 if self._job.http2 else Http1)(node, self._job.clock)
 
     async def run(self) -> None:
         opening = [self._keyed(call) for call in self._market.opening()]
@@ -80,6 +84,7 @@ class _Worker:
         if self._job.callers.varied:
             for party in (self._market.merchants[0], self._market.shoppers[0]):
                 self._spawn(self._follow(party))
+        self._spawn(self._follow_gateways())
         await self._trade()
         await _in_parallel(self._insist(call, self._final) for call in self._last_word)
         await asyncio.sleep(2)
@@ -109,6 +114,16 @@ class _Worker:
             if page.succeeded:
                 query = f"?after={page.result()['next']}"
             await asyncio.sleep(FOLLOW_PAUSE_S)
+
+    async def _follow_gateways(self) -> None:
+        directory, model = self._job.out / GATEWAYS, self._job.cluster.tier("gateway")[0]
+        while await self._devices.wait(1):
+            if directory.exists():
+                known = {gateway.url.geturl(): gateway for gateway in self._devices.gateways}
+                self._devices.gateways = [
+                    known.get(url) or self._gateway(replace(model, name=name, url=url))
+                    for name, url in json.loads(directory.read_text()).items()
+                ]
 
     def _spawn(self, wish: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(wish)
@@ -148,7 +163,7 @@ class _Worker:
         return call
 
     def _follow_up(self, call: Call) -> None:
-        if call.answer and call.answer.settles and self._job.before_upgrade.is_set():
+        if call.answer and call.answer.settles and self._job.keeps_replays.is_set():
             self._last_word.append(replace(call, attempts=[]))
         outcomes = {attempt.outcome for attempt in call.attempts}
         if "unknown" in outcomes and not (call.answer and call.answer.settles):
@@ -168,7 +183,10 @@ class _Worker:
 
     async def _insist(self, call: Call, record: TextIO) -> Call:
         call.planned, call.manner = self._job.clock.now(), Manner.STOCK
-        await self._devices.insist(call)
+        await self._devices.insist(call, self._insistence_s)
+        if record is self._final and not call.answer:
+            # That fails the audit. The rest get one try each, so that there is a record to show it.
+            self._insistence_s = 0
         record.write(call.line())
         return call
 

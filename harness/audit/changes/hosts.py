@@ -1,0 +1,116 @@
+"""Rounds in which hosts come and go, and replicas move between them. They need `--hosts`."""
+
+import re
+import shlex
+import time
+
+from audit.changes.apply import Harm, apply, check_books, follow
+from audit.cluster import Failure, Node, alive
+from audit.command import Command
+from audit.faults.stage import Stage
+from audit.fleet import Fleet, host_line
+from audit.record import CHANGE
+
+COLD_START_S = 15
+
+
+def _fleet(stage: Stage) -> Fleet:
+    assert isinstance(stage.cluster, Fleet), "these rounds are skipped without --hosts"
+    return stage.cluster
+
+
+def _on(fleet: Fleet, host: str) -> list[Node]:
+    return [node for node in fleet.nodes if node.host == host]
+
+
+def _swap(stage: Stage, *harms: Harm) -> None:
+    """A new host takes the place of the oldest."""
+    fleet = _fleet(stage)
+    old, new = fleet.hosts[0], fleet.add_host()
+    leaving = [fleet.pid(node) for node in _on(fleet, old)]
+    apply(stage, fleet.topology.replace(host_line(old), host_line(new)), *harms)
+    left = [pid for pid in leaving if alive(pid)] + _on(fleet, old)
+    stage.note(not left, f"the host {old}, once removed", "no nodes", left, "apply")
+    fleet.drop_host(old)
+    for node in _on(fleet, new):
+        if node.tier == "store":
+            stage.make_lead(node)
+
+
+def _newcomer(stage: Stage, command: Command) -> Node | None:
+    """Waits until a replica runs on the new host, and has yet to be ready."""
+    fleet = _fleet(stage)
+    while command.running:
+        fleet.read()
+        for node in _on(fleet, fleet.hosts[-1]):
+            if node.tier == "store" and fleet.running(node) and node.admin("/readyz") is None:
+                time.sleep(stage.random.uniform(0, 1))
+                return node
+        time.sleep(0.05)
+    stage.say("the move was over before its fault")
+    return None
+
+
+def added_host(stage: Stage) -> None:
+    """A fourth host takes its share, and gives it back."""
+    fleet = _fleet(stage)
+    usual, new = fleet.topology, fleet.add_host()
+    apply(stage, usual + host_line(new))
+    time.sleep(3)
+    apply(stage, usual)
+    fleet.drop_host(new)
+
+
+def interrupted_move(stage: Stage) -> None:
+    def abandon(command: Command) -> None:
+        _newcomer(stage, command)
+        command.interrupt()
+        time.sleep(4)
+
+    _swap(stage, abandon, abandon)
+
+
+def crashes_in_a_move(stage: Stage) -> None:
+    """The newcomer dies, and so does a replica that stays."""
+    fleet = _fleet(stage)
+
+    def crash(command: Command) -> None:
+        if newcomer := _newcomer(stage, command):
+            group = fleet.group(newcomer.group or 0)
+            staying = [node for node in group if node.host in fleet.hosts[1:-1]]
+            stage.crash([newcomer, stage.random.choice(staying)], 0.5)
+
+    _swap(stage, crash)
+
+
+def blackout_in_a_move(stage: Stage) -> None:
+    fleet = _fleet(stage)
+
+    def cut_power(command: Command) -> None:
+        if _newcomer(stage, command):
+            stage.cut_power(fleet.nodes, stage.disks, command)
+
+    _swap(stage, cut_power)
+
+
+def missing_host(stage: Stage) -> None:
+    """All hosts die, and one stays away. It returns after its replicas have been replaced."""
+    fleet = _fleet(stage)
+    missing = fleet.hosts[-1]
+    with stage.fault("cold start", fleet.nodes):
+        fleet.kill(fleet.nodes)
+        fleet.drop_host(missing)
+        stage.keep_output(fleet.begin("up").wait(COLD_START_S))
+        stage.keep_output(status := fleet.begin_on_one_host("status").wait())
+        advice = re.findall(r"\breplace --dir [^`\n]*", status.output)
+        stage.note(len(set(advice)) == 1, "status", "one replace command", status, "cold_start")
+        if not advice or not follow(
+            stage, replace := Command(fleet.tree, [shlex.split(advice[0])])
+        ):
+            raise Failure(str(replace if advice else status))
+    time.sleep(15)
+    with stage.fault(CHANGE, []):
+        late = Command(fleet.tree, [["up", "--dir", fleet.root / missing, "--host", missing]])
+        stage.keep_output(late.wait(COLD_START_S))
+        time.sleep(5)
+    check_books(stage)

@@ -16,6 +16,9 @@ public final class Swamping {
     /** A cold cluster may carry only two thirds of a load that it will soon manage, and needs its deep queues then. */
     private static final double EXCESS_TO_BEGIN = 1.7;
 
+    /** The deep queue gets this long to show what it carries. Demand may merely have outgrown all that was asked before. */
+    private static final long TRIAL_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** A deep queue carries about this much more than a short one, so it may serve all of a smaller excess. */
     private static final double EXCESS_TO_GO_ON = 1.5;
 
@@ -32,7 +35,7 @@ public final class Swamping {
     private static final double MEMORY_NANOS = 300e9;
 
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
-    private static final double COLLAPSE = 0.25;
+    private static final double COLLAPSE = 0.5;
 
     /** After a collapse, before shorter targets are tried again; and at the start, to see what the edge can carry. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
@@ -51,6 +54,7 @@ public final class Swamping {
     private double share = LEAST_SHARE;
     private long shareSetAt;
     private final long knownFrom;
+    private long fittedAt;
     private boolean swamped;
 
     /** For the highest class of an edge. */
@@ -62,6 +66,7 @@ public final class Swamping {
         this.above = above;
         this.windowStart = clock.nanos();
         this.shareSetAt = windowStart;
+        this.fittedAt = windowStart;
         this.knownFrom = windowStart + PAUSE_NANOS;
     }
 
@@ -97,7 +102,13 @@ public final class Swamping {
         } else if (now - shareSetAt >= PAUSE_NANOS) {
             setShare(share / 2, now);
         }
-        boolean begins = askedPerNano > EXCESS_TO_BEGIN * bestPerNano && now - knownFrom >= 0;
+        if (swamped || askedPerNano <= EXCESS_TO_BEGIN * Math.max(bestPerNano, carriedPerNano)) {
+            fittedAt = now;
+        }
+        boolean begins = now - fittedAt >= TRIAL_NANOS && now - knownFrom >= 0;
+        if (begins) {
+            bestPerNano = Math.max(bestPerNano, carriedPerNano);
+        }
         swamped = (swamped || begins)
                 && askedPerNano > EXCESS_TO_GO_ON * bestPerNano
                 && askedPerNano > EXCESS_OF_A_MOMENT * carriedPerNano;

@@ -84,7 +84,7 @@ class SwampingTest {
     @Test
     void callsThatNeverReachedALimitAreDemandToo() {
         double share = 1;
-        for (int tenth = 1; tenth <= 320; tenth++) {
+        for (int tenth = 1; tenth <= 350; tenth++) {
             IntStream.range(0, tenth <= 300 ? 0 : 800).forEach(call -> edge.dismissed());
             share = edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, 1000, 0);
         }
@@ -96,6 +96,16 @@ class SwampingTest {
         for (int tenth = 1; tenth <= 400; tenth++) {
             int answered = tenth <= 300 ? 1000 : 100;
             assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, 1000 - answered))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aLoadThatOutgrowsAllBeforeItIsNotSwampingWhileMostOfItIsCarried() {
+        for (int tenth = 1; tenth <= 400; tenth++) {
+            int asked = tenth <= 300 ? 50 : 1500;
+            int answered = tenth <= 300 ? asked : tenth <= 310 ? asked / 3 : asked * 4 / 5;
+            assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, answered, asked - answered))
                     .isEqualTo(1);
         }
     }

@@ -104,10 +104,12 @@ public final class RefusedKeys {
         }
     }
 
+    /** It has been answered. To the others, that is a refusal too old to remember. */
     public void remove(long intention) {
         int at = find(intention);
         if (at >= 0) {
             entries[at] = 0;
+            others.refused(intention, false, -2 * TimeUnit.MILLISECONDS.toNanos(LIFETIME_MILLIS));
         }
     }
 

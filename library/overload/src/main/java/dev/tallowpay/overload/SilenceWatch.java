@@ -21,8 +21,8 @@ final class SilenceWatch {
 
     private static final double LEAST_MISSING = 20;
 
-    /** A sign of life from the callers' link is good for this long. */
-    private static final long ALIVE_NANOS = PAUSE_NANOS;
+    /** A sign of life from the callers' link is good for this long, by when a watch of the link will have seen the next. */
+    private static final long ALIVE_NANOS = PAUSE_NANOS + SILENCE_NANOS / 2;
 
     private final RecentMix mix = new RecentMix();
     private long aliveAt;
@@ -69,9 +69,9 @@ final class SilenceWatch {
         mix.add(caller, kind);
     }
 
-    /** The callers' link is known to work just now. */
-    void linkAlive(long now) {
-        aliveAt = now;
+    /** The callers' link is known to have worked at that moment. */
+    void linkAlive(long at) {
+        aliveAt = at - aliveAt > 0 ? at : aliveAt;
     }
 
     /** Whether this server was listening through the gap, and its callers were few or could be reached. That is no fault. */

@@ -109,9 +109,9 @@ public final class SurgeHold {
         return !holding(now) || (missingKinds & 1L << kind) != 0;
     }
 
-    /** The callers' link is known to work just now, so a gap in their requests is their own pause. */
-    public void linkAlive() {
-        watch.linkAlive(clock.nanos());
+    /** The callers' link is known to have worked at that moment, so a gap in their requests is their own pause. */
+    public void linkAlive(long at) {
+        watch.linkAlive(at);
     }
 
     /** Says whether to pass a call on, and counts it if so. */

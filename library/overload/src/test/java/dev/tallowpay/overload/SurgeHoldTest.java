@@ -115,7 +115,7 @@ class SurgeHoldTest {
 
     @Test
     void aPauseOfCallersWhoCanBeReachedIsNoSilence() {
-        time.after(11.7, hold::linkAlive);
+        time.after(11.7, () -> hold.linkAlive(time.nanos()));
         run(t -> t < 10 ? 1000 : 4000, () -> arriveUnlessWithin(9.99, 12));
 
         assertThat(held).isZero();
@@ -123,7 +123,7 @@ class SurgeHoldTest {
 
     @Test
     void aCutThatFollowsAPauseIsASilence() {
-        time.after(10.5, hold::linkAlive);
+        time.after(10.5, () -> hold.linkAlive(time.nanos()));
         run(t -> t < 10 ? 1000 : 4000, () -> arriveUnlessWithin(9.99, 12));
 
         assertThat(passed[12]).isBetween(950, 1100);

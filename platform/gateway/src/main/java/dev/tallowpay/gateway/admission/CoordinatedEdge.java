@@ -15,6 +15,7 @@ import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
@@ -67,6 +68,13 @@ public final class CoordinatedEdge implements Edge {
             }
         }
         staleWork = new StaleWorkFilter(loop);
+        node.onRoster(this::follow);
+    }
+
+    private void follow(Roster roster) {
+        int gateways = roster.tier(Tier.GATEWAY).size();
+        reception.resize(gateways);
+        flows.values().forEach(flow -> flow.resize(roster.shards(), gateways));
     }
 
     @Override
@@ -97,8 +105,8 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
-    public void linkAlive() {
-        hold.linkAlive();
+    public void linkAlive(long at) {
+        hold.linkAlive(at);
     }
 
     @Override

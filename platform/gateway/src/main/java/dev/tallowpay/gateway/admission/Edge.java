@@ -16,7 +16,7 @@ public interface Edge {
     }
 
     /** Hears that a caller who has fallen quiet can still be reached. */
-    default void linkAlive() {}
+    default void linkAlive(long at) {}
 
     /** Whether a device that met silence may come back now. It asks below HTTP, and sends nothing if not. */
     default boolean promiseRoom(long source) {

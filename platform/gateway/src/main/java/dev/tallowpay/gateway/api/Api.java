@@ -3,7 +3,6 @@ package dev.tallowpay.gateway.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.admission.Attempt;
-import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.Cancellation;
@@ -53,8 +52,8 @@ public final class Api implements RequestHandler {
     }
 
     @Override
-    public void linkAlive() {
-        edge.tell(Edge::linkAlive);
+    public void linkAlive(long at) {
+        edge.tell(there -> there.linkAlive(at));
     }
 
     @Override

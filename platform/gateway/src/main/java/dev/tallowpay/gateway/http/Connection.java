@@ -207,9 +207,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** A closed connection has nothing unacknowledged either, and proves nothing. */
-    void reportAlive() {
+    void reportAlive(long at) {
         if (channel.isActive()) {
-            all.handler().linkAlive();
+            all.handler().linkAlive(at);
         }
     }
 

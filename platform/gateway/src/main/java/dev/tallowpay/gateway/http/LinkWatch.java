@@ -4,6 +4,7 @@ import dev.tallowpay.overload.Clock;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -33,30 +34,38 @@ final class LinkWatch {
 
     private static final long PERIOD_NANOS = PERIOD.toNanos();
 
+    /** A busy caller's pause must be told from a cut before it is long enough to count as a silence. */
+    private static final Duration FIRST_LOOKS = Duration.ofMillis(25);
+
     /** A pool turns to its idle connections when the others hang, so one that has been busy is watched for up to 10 s. */
     private static final int REQUESTS_PER_PING = 8;
 
     private static final int MOST_CREDIT = 40 * REQUESTS_PER_PING;
+    private static final int BUSY_CREDIT = MOST_CREDIT / 4;
 
     private final Clock clock;
     private final BiConsumer<Duration, Runnable> timer;
     private final Runnable ping;
     private final Supplier<Delivery> delivery;
-    private final Runnable onAlive;
+    private final LongConsumer onAlive;
     private long requestAt;
     private long inputAt;
     private int credit;
     private boolean watching;
     private boolean pinged;
+    private long pingedAt;
+    private boolean reached;
     private boolean cutOff;
+    private boolean hurried;
+    private int looks;
 
-    /** {@code onAlive} hears each time that a quiet caller is found to be reachable. */
+    /** {@code onAlive} hears of each moment at which a quiet caller is found to have been reachable. */
     LinkWatch(
             Clock clock,
             BiConsumer<Duration, Runnable> timer,
             Runnable ping,
             Supplier<Delivery> delivery,
-            Runnable onAlive) {
+            LongConsumer onAlive) {
         this.onAlive = onAlive;
         this.clock = clock;
         this.timer = timer;
@@ -77,28 +86,47 @@ final class LinkWatch {
     void onRequest() {
         if (!watching && inputAt - requestAt < PERIOD_NANOS) {
             watching = true;
-            timer.accept(PERIOD, this::look);
+            lookAfter(PERIOD);
         }
         credit = watching ? Math.min(credit + 1, MOST_CREDIT) : 0;
         requestAt = inputAt;
         pinged = false;
+        reached = false;
+        if (credit >= BUSY_CREDIT && !hurried) {
+            lookAfter(FIRST_LOOKS);
+        }
     }
 
-    private void look() {
+    /** Takes the place of any look that is to come. */
+    private void lookAfter(Duration wait) {
+        hurried = wait.equals(FIRST_LOOKS);
+        int turn = ++looks;
+        timer.accept(wait, () -> {
+            if (turn == looks) {
+                look(wait);
+            }
+        });
+    }
+
+    private void look(Duration waited) {
+        long now = clock.nanos();
         Delivery state = pinged ? delivery.get() : Delivery.ACKNOWLEDGED;
         cutOff = state == Delivery.RETRANSMITTING;
-        boolean quiet = state == Delivery.ACKNOWLEDGED && clock.nanos() - requestAt >= PERIOD_NANOS;
+        boolean quiet = state == Delivery.ACKNOWLEDGED && now - requestAt >= waited.toNanos();
         if (quiet && pinged) {
-            onAlive.run();
+            reached = true;
+            onAlive.accept(pingedAt);
         }
         watching = !cutOff && !(quiet && pinged && credit < REQUESTS_PER_PING);
+        hurried = false;
         if (watching && quiet) {
             credit = Math.max(0, credit - REQUESTS_PER_PING);
             ping.run();
             pinged = true;
+            pingedAt = now;
         }
         if (watching) {
-            timer.accept(PERIOD, this::look);
+            lookAfter(credit >= BUSY_CREDIT && !reached ? FIRST_LOOKS : PERIOD);
         }
     }
 }

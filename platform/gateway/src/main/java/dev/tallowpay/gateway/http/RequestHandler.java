@@ -9,7 +9,7 @@ public interface RequestHandler {
     void handle(Inbound request, Consumer<Outbound> respond);
 
     /** A caller who was busy and has fallen quiet can still be reached. */
-    default void linkAlive() {}
+    default void linkAlive(long at) {}
 
     /** The server has closed its port, and serves what it has. */
     default void beginDraining() {}

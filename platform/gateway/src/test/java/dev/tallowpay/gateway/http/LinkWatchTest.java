@@ -18,7 +18,7 @@ class LinkWatchTest {
     private int foundAlive;
     private Delivery delivery = Delivery.ACKNOWLEDGED;
     private final LinkWatch watch =
-            new LinkWatch(time, new VirtualLoop(time)::after, () -> pings++, () -> delivery, () -> foundAlive++);
+            new LinkWatch(time, new VirtualLoop(time)::after, () -> pings++, () -> delivery, _ -> foundAlive++);
 
     private OptionalLong request() {
         time.pass(Duration.ofMillis(1));
@@ -64,6 +64,16 @@ class LinkWatchTest {
 
         delivery = Delivery.ACKNOWLEDGED;
         pass(1);
+        assertThat(foundAlive).isOne();
+    }
+
+    @Test
+    void aBusyCallersPauseIsToldFromACutWithinATenthOfASecond() {
+        IntStream.range(0, 400).forEach(_ -> request());
+        assertThat(pings).isZero();
+
+        time.pass(Duration.ofMillis(100));
+
         assertThat(foundAlive).isOne();
     }
 

@@ -26,11 +26,12 @@ public final class Reception {
     private final RefusedKeys refused;
     private final TicketOffice tickets;
     private final SurgeHold hold;
-    private final RetryPermits permits;
     private final Witnesses witnesses = new Witnesses();
 
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
+
+    private RetryPermits permits;
 
     /** For one of so many servers that callers move between. */
     public Reception(Clock clock, RefusedKeys refused, TicketOffice tickets, SurgeHold hold, int servers) {
@@ -40,6 +41,11 @@ public final class Reception {
         this.hold = hold;
         this.permits = new RetryPermits(clock, servers);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
+    }
+
+    /** Servers may have been added or removed. */
+    public void resize(int servers) {
+        permits = new RetryPermits(clock, servers);
     }
 
     /** Call it for every attempt, also for one that has expired. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.overload;
 
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ final class ReturnAccount {
     private final RateMeter firsts;
     private final RateMeter unbooked;
 
-    /** One for each shard, so that a shard's backlog returns at that shard's pace; and last, the shared one. */
-    private final @Nullable AppointmentBook[] books;
+    /** One for each shard, so that a shard's backlog returns at that shard's pace; and first, the shared one. */
+    private @Nullable AppointmentBook[] books;
 
     private volatile long bookedUntil;
 
@@ -33,6 +34,10 @@ final class ReturnAccount {
         this.clock = clock;
         firsts = new RateMeter(clock.nanos());
         unbooked = new RateMeter(clock.nanos());
+    }
+
+    void growTo(int shards) {
+        books = Arrays.copyOf(books, shards + 1);
     }
 
     /** Counts a first attempt, of which {@code ownPart} is this server's usual traffic. */
@@ -59,7 +64,7 @@ final class ReturnAccount {
         int shards = books.length - 1;
         double usualRate = usual.perSecond(now);
         boolean shared = shards == 1 || usualRate < LEAST_SHARD_RATE * shards;
-        int index = shared ? shards : shard;
+        int index = shared ? 0 : shard + 1;
         AppointmentBook book = books[index];
         if (book == null) {
             book = new AppointmentBook(clock, new SplittableRandom(intention ^ now));

@@ -26,15 +26,15 @@ public final class TrafficClass {
     private static final double COPY_MEMORY = 1024;
 
     private final Clock clock;
-    private final int servers;
     private final double ownShare;
-    private final Pacer pacer;
     private final RateMeter firstAttempts;
 
     // Callers who state their patience, as ours do, and the others each get the slots that their own kind has earned.
     private final ReturnAccount stating;
     private final ReturnAccount others;
 
+    private int servers;
+    private Pacer pacer;
     private volatile double share;
     private double copyShare;
 
@@ -52,6 +52,16 @@ public final class TrafficClass {
         this.firstAttempts = new RateMeter(clock.nanos());
         this.stating = new ReturnAccount(clock, shards);
         this.others = new ReturnAccount(clock, shards);
+    }
+
+    /** Follows a change of the cluster. Shards are only ever added. */
+    public void resize(int shards, int newServers) {
+        stating.growTo(shards);
+        others.growTo(shards);
+        if (newServers != servers) {
+            servers = newServers;
+            pacer = new Pacer(clock, newServers);
+        }
     }
 
     ReturnAccount account(Arrival attempt) {

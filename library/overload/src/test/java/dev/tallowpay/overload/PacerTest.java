@@ -21,6 +21,7 @@ class PacerTest {
     private final int[] landed = new int[firsts.length];
     private int inFlight;
     private int released;
+    private DoubleUnaryOperator answersAt = t -> t;
 
     /** The rate jumps at random, retries come in any mix, and the link holds calls for up to 170 ms at a time. */
     @Property(seed = "13", tries = 60)
@@ -52,6 +53,38 @@ class PacerTest {
     }
 
     @Test
+    void hiccupsOfTheLastTierTakeLittleFromTheSpare() {
+        answersAt = t -> t < 3 ? t : Math.max(t, Math.floor(t) + 0.08);
+        run(t -> 5000, t -> t, 1, new SplittableRandom(1));
+
+        assertThat(released / (5000.0 * SECONDS)).isBetween(0.167, 0.18);
+    }
+
+    @Test
+    void aCallerWhoSendsInBatchesEarnsItsSpare() {
+        for (int batch = 0; batch < 5 * SECONDS; batch++) {
+            for (int i = 0; i < 400; i++) {
+                boolean retry = i % 4 == 0;
+                time.after(batch * 0.2 + i * 20e-6, () -> sendOne(retry));
+            }
+        }
+        time.runUntil(SECONDS);
+
+        assertThat(released / (1500.0 * SECONDS)).isBetween(0.14, 0.18);
+    }
+
+    private void sendOne(boolean retry) {
+        if (!retry) {
+            pacer.earn(RetryBudget.MAX_SHARE, 0, inFlight);
+        } else if (pacer.releasesSpare()) {
+            released++;
+        } else {
+            return;
+        }
+        send(t -> t + 0.002);
+    }
+
+    @Test
     void aLinkThatStaysSlowBecomesTheUsualOne() {
         time.after(4, () -> released = 0);
         time.after(17, () -> {
@@ -80,11 +113,14 @@ class PacerTest {
 
     private void send(DoubleUnaryOperator landsAt) {
         double lands = landsAt.applyAsDouble(time.seconds());
-        double latency = lands + LATENCY - time.seconds();
+        double latency = answersAt.applyAsDouble(lands + LATENCY) - time.seconds();
+        long sentAt = time.nanos();
+        long landedAt = sentAt + (long) ((lands - time.seconds()) * 1e9);
         landed[step(lands)]++;
         inFlight++;
         time.after(latency, () -> {
             inFlight--;
+            pacer.landed(sentAt, sentAt, landedAt);
             pacer.answered((long) (latency * 1e9));
         });
     }

@@ -6,6 +6,8 @@ public final class Feedback {
     private long queuedNanos;
     private double retryShare = 1;
     private boolean sentOn;
+    private boolean timed;
+    private long lastSentAt;
 
     /**
      * Adds time that the call spent waiting behind other work. Time that it would also have taken on
@@ -31,6 +33,17 @@ public final class Feedback {
     /** Notes that the call has left this node. */
     public void sentOn() {
         sentOn = true;
+    }
+
+    /** Notes when a call that has been answered was last sent, by this node or by one below. */
+    void sentAt(long moment) {
+        lastSentAt = timed && lastSentAt - moment > 0 ? lastSentAt : moment;
+        timed = true;
+    }
+
+    /** A moment by which the call had been sent to the last tier on its way. */
+    public long landedBy(long now) {
+        return timed ? lastSentAt : now;
     }
 
     /** Whether this node has sent the call to another. It must then never start it again. */

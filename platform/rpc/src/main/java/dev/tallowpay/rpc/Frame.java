@@ -172,7 +172,15 @@ sealed interface Frame {
         }
     }
 
-    record Response(int id, long receivedAt, long sentAt, long queuedNanos, float retryShare, Reply reply)
+    /** {@code sinceLastSendNanos} counts from when the call was sent to the last tier on its way, and is negative at that tier. */
+    record Response(
+            int id,
+            long receivedAt,
+            long sentAt,
+            long queuedNanos,
+            long sinceLastSendNanos,
+            float retryShare,
+            Reply reply)
             implements Frame {
         static final byte TYPE = 7;
         private static final byte ANSWER = 0;
@@ -187,8 +195,7 @@ sealed interface Frame {
         @Override
         public void writeTo(ByteBuffer out) {
             out.put(TYPE).putInt(id).putLong(receivedAt).putLong(sentAt);
-            out.putInt((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(queuedNanos)))
-                    .putFloat(retryShare);
+            out.putInt(micros(queuedNanos)).putInt(micros(sinceLastSendNanos)).putFloat(retryShare);
             switch (reply) {
                 case Reply.Answer(byte[] body) -> out.put(ANSWER).put(body);
                 case Reply.Refused(Cause cause) -> out.put(REFUSED).put((byte) cause.ordinal());
@@ -196,11 +203,16 @@ sealed interface Frame {
             }
         }
 
+        private static int micros(long nanos) {
+            return Math.clamp(Math.floorDiv(nanos, 1000), -1, Integer.MAX_VALUE);
+        }
+
         private static Response read(ByteBuffer in) {
             return new Response(
                     in.getInt(),
                     in.getLong(),
                     in.getLong(),
+                    TimeUnit.MICROSECONDS.toNanos(in.getInt()),
                     TimeUnit.MICROSECONDS.toNanos(in.getInt()),
                     in.getFloat(),
                     switch (in.get()) {

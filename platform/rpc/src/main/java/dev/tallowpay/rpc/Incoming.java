@@ -126,8 +126,15 @@ final class Incoming extends Connection {
             // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
             if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
                 Feedback feedback = context.feedback();
+                long sinceLastSend = feedback.wasSentOn() ? Math.max(0, now - feedback.landedBy(now)) : -1;
                 send(new Frame.Response(
-                        id, receivedAt, now, feedback.queuedNanos(), (float) feedback.retryShare(), bounded(reply)));
+                        id,
+                        receivedAt,
+                        now,
+                        feedback.queuedNanos(),
+                        sinceLastSend,
+                        (float) feedback.retryShare(),
+                        bounded(reply)));
             }
         }
     }

@@ -185,6 +185,7 @@ final class Outgoing extends Connection {
                 Objects.requireNonNull(peerClock).observe(call.sentAt, response.receivedAt(), response.sentAt(), now);
         Feedback feedback = call.context.feedback();
         feedback.queued(response.queuedNanos() + loop.queuedPartOf(waited));
+        feedback.sentAt(response.sinceLastSendNanos() < 0 ? call.sentAt : now - waited - response.sinceLastSendNanos());
         feedback.allow(response.retryShare());
         call.done.accept(response.reply());
     }

@@ -8,6 +8,7 @@ import dev.tallowpay.rpc.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class Backlog {
     private final Clock clock;
     private final ByteAllowance memory;
     private final Outlet outlet;
-    private final @Nullable WaitQueue<Job>[] queues;
+    private @Nullable WaitQueue<Job>[] queues;
 
     /** The queues that have been used. */
     private final List<WaitQueue<Job>> all = new ArrayList<>();
@@ -68,6 +69,10 @@ final class Backlog {
         this.outlet = outlet;
         this.sweptAt = clock.nanos();
         this.queues = (WaitQueue<Job>[]) new WaitQueue<?>[shards];
+    }
+
+    void growTo(int shards) {
+        queues = Arrays.copyOf(queues, shards);
     }
 
     /** Whether such a refusal shows a path that is closed, and not merely full. */

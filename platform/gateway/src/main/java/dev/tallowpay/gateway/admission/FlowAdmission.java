@@ -52,6 +52,11 @@ final class FlowAdmission implements Backlog.Outlet {
         this.backlog = new Backlog(node.loop(), clock, node.roster().shards(), queueMemory, this);
     }
 
+    void resize(int shards, int gateways) {
+        backlog.growTo(shards);
+        traffic.resize(shards, gateways);
+    }
+
     Backlog backlog() {
         return backlog;
     }
@@ -181,16 +186,18 @@ final class FlowAdmission implements Backlog.Outlet {
         private final CallContext context;
         private final Origin origin;
         private final long readyAt;
+        private final long sentAt;
 
         Dispatch(Job job, CallContext context, Origin origin) {
             this.job = job;
             this.context = context;
             this.origin = origin;
-            this.readyAt = origin == Origin.ARRIVAL ? job.arrivedAt() : clock.nanos();
+            this.sentAt = clock.nanos();
+            this.readyAt = origin == Origin.ARRIVAL ? job.arrivedAt() : sentAt;
         }
 
         void send() {
-            observer.started(WorkObserver.Work.HANDLER, context, clock.nanos());
+            observer.started(WorkObserver.Work.HANDLER, context, sentAt);
             inFlight++;
             pricing.call(new Call(context, job.head().shard(), job.body()), this);
         }
@@ -199,6 +206,9 @@ final class FlowAdmission implements Backlog.Outlet {
         public void accept(Reply reply) {
             inFlight--;
             traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
+            if (reply instanceof Reply.Answer) {
+                traffic.pacer().landed(readyAt, sentAt, context.feedback().landedBy(clock.nanos()));
+            }
             switch (reply) {
                 case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
                 case Reply.Unknown _ -> seeOff(job.head(), job.visit(), reply, job.done());

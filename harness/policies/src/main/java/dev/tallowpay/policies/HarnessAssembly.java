@@ -71,7 +71,8 @@ final class HarnessAssembly implements Assembly {
     public StoreSettings store(Path dataDir) {
         StoreSettings product = Assembly.super.store(dataDir);
         return settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC
-                ? new StoreSettings(dataDir, new UnsyncedDisk(), product.witnesses(), product.priority())
+                ? new StoreSettings(
+                        dataDir, new UnsyncedDisk(), product.witnesses(), product.priority(), product.patience())
                 : product;
     }
 

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Standing for election and voting. A replica raises the term only after a pre-vote says it could win, so
- * one that was cut off does not disturb the others when it returns. In a group of three, one vote wins.
+ * one that was cut off does not disturb the others when it returns. One other voter's vote wins.
  */
 final class Election {
     /** Silence after which the first in line stands: a tick and a 200 ms pause, with room to spare. */
@@ -47,7 +47,7 @@ final class Election {
 
     /** Gives the preferred replica a head start in a group that is starting. */
     void holdBack() {
-        standAt = member.clock().millis() + (self == member.config().preferred() ? 0 : TIMEOUT_MILLIS);
+        standAt = member.clock().millis() + (Holders.seat(self) == member.host().preferredSeat() ? 0 : TIMEOUT_MILLIS);
     }
 
     boolean heardLeaderLately() {
@@ -66,9 +66,9 @@ final class Election {
 
     /** Leaves the field to another replica for one timeout. */
     void waitFor(int leader) {
-        int preferred = member.config().preferred();
-        int firstInLine = leader == preferred ? (leader + 1) % RaftConfig.REPLICAS : preferred;
-        standAt = member.clock().millis() + TIMEOUT_MILLIS + (self == firstInLine ? 0 : STAGGER_MILLIS);
+        int preferred = member.host().preferredSeat();
+        int firstInLine = Holders.seat(leader) == preferred ? (preferred + 1) % RaftConfig.REPLICAS : preferred;
+        standAt = member.clock().millis() + TIMEOUT_MILLIS + (Holders.seat(self) == firstInLine ? 0 : STAGGER_MILLIS);
         preVoting &= invited;
     }
 
@@ -88,7 +88,7 @@ final class Election {
 
     /** Starts a pre-vote. On a slow disk the last election is left to finish first. */
     void stand(boolean byInvitation) {
-        if (rejoin.caughtUp() && log.ballotDurable()) {
+        if (rejoin.caughtUp() && log.ballotDurable() && member.electors().votes(self)) {
             preVoting = true;
             invited = byInvitation;
             retrySoon();
@@ -103,7 +103,7 @@ final class Election {
         }
         Position theirs = new Position(canvass.getLastIndex(), canvass.getLastTerm());
         // Two equals that granted each other's pre-votes would split the real vote, on slow links for ever.
-        boolean rival = preVoting && theirs.equals(log.last()) && rank(self) < rank(from);
+        boolean rival = preVoting && theirs.equals(log.last()) && goesBefore(from);
         if (canvass.getPreVote() && (rival || !theirs.covers(log.last()))) {
             // It agrees that the leader is gone, and this replica is the one that can win.
             stand(canvass.getInvited());
@@ -127,8 +127,9 @@ final class Election {
     }
 
     /** Returns whether this replica has won the current term. */
-    boolean onVote(Vote vote) {
-        if (vote.getIncarnation() != member.incarnation()) {
+    boolean onVote(int from, Vote vote) {
+        Membership electors = member.electors();
+        if (vote.getIncarnation() != member.incarnation() || !electors.votes(from) || !electors.votes(self)) {
             return false;
         }
         if (!vote.getPreVote()) {
@@ -156,11 +157,19 @@ final class Election {
 
     private void canvass(Canvass.Builder canvass) {
         canvass.setLastIndex(log.last().index()).setLastTerm(log.last().term()).setIncarnation(member.incarnation());
-        member.broadcast(Message.newBuilder().setCanvass(canvass));
+        for (int voter : member.electors().voters()) {
+            if (voter != self) {
+                member.send(voter, Message.newBuilder().setCanvass(canvass));
+            }
+        }
+    }
+
+    private boolean goesBefore(int rival) {
+        return rank(self) != rank(rival) ? rank(self) < rank(rival) : self > rival;
     }
 
     private int rank(int replica) {
-        return Math.floorMod(replica - member.config().preferred(), RaftConfig.REPLICAS);
+        return Math.floorMod(replica - member.host().preferredSeat(), RaftConfig.REPLICAS);
     }
 
     private void retrySoon() {

@@ -118,13 +118,14 @@ final class FollowerProgress {
         unacknowledgedBytes = 0;
     }
 
-    void flush(long readRound) {
+    /** Sends entries up to {@code through}. */
+    void flush(long through, long readRound) {
         if (next <= log.base().index()) {
             next = log.base().index() + 1;
             restart();
         }
-        while (!probing && next <= log.last().index() && unacknowledgedBytes < WINDOW_BYTES) {
-            List<Entry> entries = log.read(next, MESSAGE_BYTES);
+        while (!probing && next <= through && unacknowledgedBytes < WINDOW_BYTES) {
+            List<Entry> entries = log.read(next, through, MESSAGE_BYTES);
             if (entries.isEmpty()) {
                 break;
             }

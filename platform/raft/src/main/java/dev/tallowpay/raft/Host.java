@@ -1,11 +1,18 @@
 package dev.tallowpay.raft;
 
 import dev.tallowpay.raft.wire.Message;
+import java.util.List;
 
 /** Everything outside the core but its disk. No method may call back into {@link Raft}. */
 public interface Host {
     /** A monotonic clock. It decides only when things are tried, never whether they are safe. */
     long nanos();
+
+    /** The other replicas of the group that it has an address for. Which of them are members is for the log to say. */
+    List<Integer> peers();
+
+    /** The seat whose holder leads while all is well. */
+    int preferredSeat();
 
     /** Returns false if the message was certainly not sent. */
     boolean send(int to, Message message);

@@ -7,28 +7,35 @@ import dev.tallowpay.raft.wire.Entry;
 import java.util.List;
 
 /**
- * One term of leadership. The leader syncs its own log while the followers sync theirs, and any two of the
- * three commit an entry, so one slow disk delays nothing, even the leader's.
+ * One term of leadership. The leader syncs its own log while the followers sync theirs, and any two voters
+ * commit an entry, so with three of them one slow disk delays nothing, even the leader's.
  */
 final class Leader {
-    /** Hearing from neither follower for this long, the leader gives up (check-quorum). */
-    private static final long QUORUM_TIMEOUT_MILLIS = 500;
+    /** Hearing from no other voter for this long, the leader gives up (check-quorum). */
+    static final long QUORUM_TIMEOUT_MILLIS = 500;
 
     private final RaftLog log;
-    private final FollowerProgress first;
-    private final FollowerProgress second;
+    private final Followers followers;
     private final LeadershipTransfer succession;
+    private final Seating seating;
     private final long openingIndex;
 
     private long readRound;
+    /** Set each tick, and by a change, so that the next follows as soon as that one commits. */
+    private boolean seatingDue;
 
     Leader(Member member, long nonce) {
         log = member.log();
-        int[] peers = member.config().peers();
-        first = new FollowerProgress(member, peers[0]);
-        second = new FollowerProgress(member, peers[1]);
-        succession = new LeadershipTransfer(member, List.of(first, second));
-        openingIndex = append(Batch.newBuilder().setNonce(nonce | 1).build().toByteString());
+        followers = new Followers(member);
+        succession = new LeadershipTransfer(member, followers);
+        seating = new Seating(member, followers, succession);
+        followers.update();
+        Membership electors = member.electors();
+        ByteString change = electors.equals(log.membership()) ? ByteString.EMPTY : changeTo(electors);
+        // Two messages end to end parse as one, and a change must come first.
+        openingIndex = append(
+                change.concat(Batch.newBuilder().setNonce(nonce | 1).build().toByteString()));
+        followers.update();
     }
 
     long openingIndex() {
@@ -49,22 +56,27 @@ final class Leader {
         return log.last().index();
     }
 
+    private ByteString changeTo(Membership next) {
+        return next.changeAt(new Position(log.last().index() + 1, log.term()));
+    }
+
     long beginReadRound() {
         return ++readRound;
     }
 
     long confirmedReadRound() {
-        return Math.max(first.echoedRound(), second.echoedRound());
+        List<FollowerProgress> voters = followers.voters();
+        return Math.max(voters.getFirst().echoedRound(), voters.getLast().echoedRound());
     }
 
     boolean hasQuorum() {
-        return Math.min(first.silentMillis(), second.silentMillis()) < QUORUM_TIMEOUT_MILLIS;
+        return followers.voters().stream().anyMatch(feed -> feed.silentMillis() < QUORUM_TIMEOUT_MILLIS);
     }
 
     /** The lowest match among the followers that are answering and that the log can still serve. */
     long neededAfter() {
         long index = log.commit();
-        for (FollowerProgress feed : List.of(first, second)) {
+        for (FollowerProgress feed : followers.all()) {
             if (feed.silentMillis() < QUORUM_TIMEOUT_MILLIS
                     && feed.match() >= log.base().index()) {
                 index = Math.min(index, feed.match());
@@ -74,25 +86,44 @@ final class Leader {
     }
 
     void onReply(int from, AppendReply reply) {
-        (from == first.follower() ? first : second).onReply(reply);
+        FollowerProgress feed = followers.get(from);
+        if (feed != null) {
+            feed.onReply(reply);
+        }
     }
 
     void tick() {
-        first.tick();
-        second.tick();
+        followers.update();
+        followers.all().forEach(FollowerProgress::tick);
         succession.tick();
+        seatingDue = true;
     }
 
     void flush() {
-        long ahead = Math.max(first.match(), second.match());
-        long behind = Math.min(first.match(), second.match());
-        long onMajority = Math.clamp(log.durable(), behind, ahead);
+        long onQuorum = onQuorum();
         // An entry of an earlier term is not safe just because a majority has it (Raft, section 5.4.2).
-        if (onMajority >= openingIndex) {
-            log.commitTo(onMajority);
+        if (onQuorum >= openingIndex) {
+            log.commitTo(onQuorum);
         }
-        first.flush(readRound);
-        second.flush(readRound);
+        if (seatingDue && serving() && log.membership().at().index() <= log.commit()) {
+            seatingDue = false;
+            seating.next().ifPresent(this::change);
+        }
+        followers.flush(readRound);
         succession.flush();
+    }
+
+    private long onQuorum() {
+        List<FollowerProgress> voters = followers.voters();
+        long first = voters.getFirst().match();
+        long second = voters.size() == 2 ? voters.getLast().match() : 0;
+        return Math.clamp(log.durable(), Math.min(first, second), Math.max(first, second));
+    }
+
+    private void change(Membership next) {
+        append(changeTo(next));
+        log.sync();
+        followers.update();
+        seatingDue = true;
     }
 }

@@ -3,13 +3,12 @@ package dev.tallowpay.raft;
 import dev.tallowpay.raft.wire.Handover;
 import dev.tallowpay.raft.wire.Message;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When and to whom a leader hands over: because it is stopping, because it is much slower than a follower,
- * or because the group's preferred leader is back. It stops serving, lets the heir catch up, and invites
+ * because its seat has a new holder, or because the group's preferred leader is back. It stops serving, lets the heir catch up, and invites
  * it to stand, which takes a few round trips where a timeout would take 400 ms.
  */
 final class LeadershipTransfer {
@@ -26,7 +25,7 @@ final class LeadershipTransfer {
     private static final long RETRY_MILLIS = 5_000;
 
     private final Member member;
-    private final List<FollowerProgress> feeds;
+    private final Followers followers;
 
     private long commitAtLastTick;
     private long notSlowAt;
@@ -37,9 +36,9 @@ final class LeadershipTransfer {
     private long giveUpAt;
     private boolean invited;
 
-    LeadershipTransfer(Member member, List<FollowerProgress> feeds) {
+    LeadershipTransfer(Member member, Followers followers) {
         this.member = member;
-        this.feeds = feeds;
+        this.followers = followers;
         notSlowAt = member.clock().millis();
         preferredUnfitAt = notSlowAt;
     }
@@ -55,18 +54,31 @@ final class LeadershipTransfer {
         }
     }
 
+    /** The same, for a leader that is in no hurry, and so waits after a handover has failed. */
+    void stepAside() {
+        if (member.clock().millis() >= notBefore) {
+            retire();
+        }
+    }
+
+    boolean couldInherit(FollowerProgress feed) {
+        return feed.couldLead(commitAtLastTick);
+    }
+
     /** For a leader that hears nobody. If they still hear it, this saves them waiting out a timeout. */
     void abdicate() {
-        feeds.stream().max(Comparator.comparingLong(FollowerProgress::match)).ifPresent(this::invite);
+        followers.voters().stream()
+                .max(Comparator.comparingLong(FollowerProgress::match))
+                .ifPresent(this::invite);
     }
 
     void tick() {
         long now = member.clock().millis();
         long ownDelay = member.delayMicros();
         Optional<FollowerProgress> faster = fittest().filter(feed -> muchSlower(ownDelay, feed.delayMicros()));
-        Optional<FollowerProgress> preferred = feeds.stream()
-                .filter(feed -> feed.follower() == member.config().preferred())
-                .filter(feed -> feed.couldLead(commitAtLastTick))
+        Optional<FollowerProgress> preferred = followers.voters().stream()
+                .filter(feed -> Holders.seat(feed.follower()) == member.host().preferredSeat())
+                .filter(this::couldInherit)
                 .filter(feed -> feed.delayMicros() < ownDelay + SLOW_MARGIN_MICROS)
                 .findAny();
         notSlowAt = faster.isEmpty() ? now : notSlowAt;
@@ -80,7 +92,8 @@ final class LeadershipTransfer {
             }
         } else if (now >= notBefore) {
             faster.filter(feed -> now - notSlowAt >= SLOW_FOR_MILLIS)
-                    .or(() -> preferred.filter(feed -> now - preferredUnfitAt >= PREFERRED_FIT_FOR_MILLIS))
+                    .or(() ->
+                            preferred.filter(feed -> now - preferredUnfitAt >= PREFERRED_FIT_FOR_MILLIS && allAnswer()))
                     .ifPresent(this::begin);
         }
     }
@@ -94,13 +107,18 @@ final class LeadershipTransfer {
         }
     }
 
+    /** An heir would begin again to count how long a voter has been silent. */
+    private boolean allAnswer() {
+        return followers.voters().stream().allMatch(feed -> feed.silentMillis() < Leader.QUORUM_TIMEOUT_MILLIS);
+    }
+
     private static boolean muchSlower(long ownMicros, long theirMicros) {
         return ownMicros > SLOW_FACTOR * theirMicros + SLOW_MARGIN_MICROS;
     }
 
     private Optional<FollowerProgress> fittest() {
-        return feeds.stream()
-                .filter(feed -> feed.couldLead(commitAtLastTick))
+        return followers.voters().stream()
+                .filter(this::couldInherit)
                 .min(Comparator.comparingLong(FollowerProgress::delayMicros));
     }
 

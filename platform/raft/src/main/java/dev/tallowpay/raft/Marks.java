@@ -74,10 +74,17 @@ final class Marks {
         if (openings.size() > MAX_OPENINGS) {
             openings.subList(1, 1 + openings.size() - MAX_OPENINGS).clear();
         }
-        lineage = Lineage.newBuilder()
+        lineage = lineage.toBuilder()
+                .clearOpenings()
+                .clearSamples()
                 .addAllOpenings(openings)
                 .addAllSamples(union(lineage.getSamplesList(), other.getSamplesList()))
                 .build();
+    }
+
+    /** The committed membership must outlive the log too. */
+    void keep(Membership committed) {
+        lineage = lineage.toBuilder().setMembers(committed.toWire()).build();
     }
 
     /**

@@ -7,16 +7,15 @@ import dev.tallowpay.raft.wire.Message;
  *
  * @param incarnation a random number that names this run of the process
  */
-record Member(RaftConfig config, long incarnation, RaftLog log, AwakeClock clock, Host host) {
+record Member(RaftConfig config, long incarnation, RaftLog log, DeclaredLoss loss, AwakeClock clock, Host host) {
     /** Sends the message under the current term. */
     boolean send(int to, Message.Builder message) {
         return host.send(to, message.setTerm(log.term()).build());
     }
 
-    void broadcast(Message.Builder message) {
-        for (int peer : config.peers()) {
-            send(peer, message);
-        }
+    /** The membership by which this replica would be elected. */
+    Membership electors() {
+        return loss.applyTo(log.membership());
     }
 
     long delayMicros() {

@@ -1,6 +1,6 @@
 package dev.tallowpay.raft;
 
-/** Why a replica that has heard from both peers still cannot take part. Waiting seldom helps. */
+/** Why a replica that has heard from the other members still cannot take part. Waiting seldom helps. */
 public enum Obstacle {
     /** Its disk holds another history than the group's. This is final. */
     STRANGER,

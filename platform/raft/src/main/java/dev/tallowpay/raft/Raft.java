@@ -6,13 +6,14 @@ import dev.tallowpay.raft.wire.Canvass;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a Raft group of three. It has no thread, timer or I/O of its own, so the same inputs always
+ * One replica of a Raft group. It has no thread, timer or I/O of its own, so the same inputs always
  * give the same outputs.
  *
  * <p>The host feeds it any number of inputs (messages, ticks, proposals, finished syncs), calls {@link
@@ -51,7 +52,8 @@ public final class Raft {
         this.random = random;
         log = new RaftLog(storage, host::nanos);
         log.adopt(applied, lineage);
-        member = new Member(config, random.nextLong(), log, new AwakeClock(host::nanos), host);
+        member = new Member(
+                config, random.nextLong(), log, new DeclaredLoss(config.self()), new AwakeClock(host::nanos), host);
         rejoin = new Rejoin(member);
         election = new Election(member, rejoin, random);
     }
@@ -112,7 +114,7 @@ public final class Raft {
             }
             case VOTE -> {
                 long term = log.term();
-                if (election.onVote(message.getVote())) {
+                if (election.onVote(from, message.getVote())) {
                     leader = new Leader(member, random.nextLong());
                 } else if (log.term() > term) {
                     follower = null;
@@ -199,6 +201,41 @@ public final class Raft {
     }
 
     /**
+     * An operator says that all earlier holders of this one's seat are gone. The group then does without their reports
+     * and votes, which is safe if no other disk of it is lost. Every running replica must be told, the successor too.
+     */
+    public void replaceBy(int successor) {
+        member.loss().declare(successor);
+        rejoin.reconsider();
+    }
+
+    /** The membership in force here, which may not be committed. */
+    public Membership membership() {
+        return log.membership();
+    }
+
+    /** Whether this replica has rejoined, has a committed vote, and has no predecessor left in the group. */
+    public boolean seated() {
+        int self = member.config().self();
+        return state() != State.REJOINING
+                && log.membership().settles(self)
+                && log.committedMembership().settles(self);
+    }
+
+    /** The replicas without which this one cannot go on: those that owe it a report, or its partner in a pair. */
+    public List<Integer> awaited() {
+        if (!rejoin.informed()) {
+            return rejoin.unheard();
+        }
+        Membership electors = member.electors();
+        return leader == null && !election.heardLeaderLately() && electors.isPair()
+                ? electors.voters().stream()
+                        .filter(voter -> voter != member.config().self())
+                        .toList()
+                : List.of();
+    }
+
+    /**
      * The state machine has been replaced, durably, by a snapshot taken at this position. The messages that
      * brought it must have passed through {@link #receive}: a replica that holds what a later term committed
      * must no longer answer the leader of an earlier one.
@@ -208,8 +245,8 @@ public final class Raft {
     }
 
     /**
-     * Which history is committed here. The host keeps it beside the state machine, sends it with snapshots, and saves it
-     * before it drops any log. It is the same object until it changes, which is once an election.
+     * Which history and membership are committed here. The host keeps it beside the state machine, sends it with snapshots, and saves it
+     * before it drops any log. It is the same object until it changes, which is once an election or a change of membership.
      */
     public Lineage lineage() {
         return log.lineage();

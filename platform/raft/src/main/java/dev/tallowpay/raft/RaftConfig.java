@@ -1,15 +1,17 @@
 package dev.tallowpay.raft;
 
+import java.time.Duration;
+
 /**
- * A replica's place in its group. Replicas are numbered 0, 1 and 2.
+ * A replica's place in its group.
  *
- * @param preferred the replica that leads while all is well
- * @param mayBegin whether its disk was prepared for a new group. Only three such disks begin one
+ * @param self its number among the {@link Holders}
+ * @param mayBegin whether its disk was prepared for a new group. Only the founders' three such disks begin one
+ * @param patience how long a voter may be silent before it is voted out
  */
-public record RaftConfig(int self, int preferred, boolean mayBegin, Witnesses witnesses) {
+public record RaftConfig(int self, boolean mayBegin, Witnesses witnesses, Duration patience) {
     public static final int REPLICAS = 3;
 
-    int[] peers() {
-        return new int[] {(self + 1) % REPLICAS, (self + 2) % REPLICAS};
-    }
+    /** Longer than a restart or a stall, since two voters survive no failure. See journal/membership.md. */
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
 }

@@ -17,6 +17,7 @@ final class RaftLog {
 
     private final Storage storage;
     private final Marks marks;
+    private final Memberships memberships;
     private final LongSupplier nanos;
     private final long[] recentSyncNanos = new long[3];
 
@@ -37,6 +38,7 @@ final class RaftLog {
         this.storage = storage;
         this.nanos = nanos;
         marks = new Marks(storage);
+        memberships = new Memberships(storage);
         durable = storage.last().index();
         durableBallot = storage.ballot();
     }
@@ -93,8 +95,8 @@ final class RaftLog {
         return index;
     }
 
-    List<Entry> read(long from, int maxBytes) {
-        return storage.read(from, last().index(), maxBytes);
+    List<Entry> read(long from, long to, int maxBytes) {
+        return storage.read(from, to, maxBytes);
     }
 
     /** Whether the log has never held anything but the entries that open terms. */
@@ -106,6 +108,15 @@ final class RaftLog {
 
     Lineage lineage() {
         return marks.lineage();
+    }
+
+    /** The one in force, which may not be committed. */
+    Membership membership() {
+        return memberships.latest();
+    }
+
+    Membership committedMembership() {
+        return memberships.committed();
     }
 
     Ancestry ancestry() {
@@ -122,6 +133,7 @@ final class RaftLog {
         if (opensTerm) {
             marks.opened(last().index(), entry);
         }
+        memberships.appended(entry);
         unsyncedBytes += sizeOf(entry);
         dirty = true;
     }
@@ -137,6 +149,9 @@ final class RaftLog {
     /** Takes note that the state machine durably holds everything up to the position. */
     void adopt(Position applied, Lineage lineage) {
         marks.learn(lineage);
+        if (memberships.learn(Membership.of(lineage.getMembers()))) {
+            marks.keep(memberships.committed());
+        }
         if (applied.index() < commit) {
             return;
         }
@@ -149,6 +164,7 @@ final class RaftLog {
     private void endAt(Position position, long stillDurable) {
         storage.endAt(position);
         marks.forgetAfter(stillDurable);
+        memberships.forgetAfter(stillDurable);
         durable = Math.min(durable, stillDurable);
         syncReaches = Math.min(syncReaches, stillDurable);
         dirty = true;
@@ -170,6 +186,9 @@ final class RaftLog {
     void commitTo(long index) {
         commit = Math.max(commit, index);
         marks.committed(commit);
+        if (memberships.commitTo(commit)) {
+            marks.keep(memberships.committed());
+        }
     }
 
     void touch() {

@@ -1,11 +1,11 @@
 package dev.tallowpay.raft;
 
+import dev.tallowpay.raft.Reports.Heard;
 import dev.tallowpay.raft.wire.Ancestry;
 import dev.tallowpay.raft.wire.Inquiry;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.raft.wire.Report;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for a replica that has started. Its disk may be empty, old or another group's, and it cannot tell, so it
- * may have forgotten a vote or an acknowledgement. Each of those was given to another replica, so it asks
- * both, and takes no part until both have reported. Then:
+ * may have forgotten a vote or an acknowledgement. Each of those was given to another member. Its idea of
+ * who those are may be old too, so it asks everybody, takes the latest {@link Membership} that it hears of, and takes
+ * no part until all of those members have reported. Then:
  *
  * <ul>
- *   <li>it compares the three histories. One that is a stranger to the group counts as an empty disk, and never
+ *   <li>it compares the histories. One that is a stranger to the group counts as an empty disk, and never
  *       takes part. So whoever does take part, and sends entries or snapshots, holds the group's history;
  *   <li>it adopts the highest term and counts its vote in that term as spent, which covers every vote it
  *       may have forgotten;
@@ -28,26 +29,15 @@ import org.jspecify.annotations.Nullable;
  * <p>That is safe while at most one disk of the group is lost and not yet {@link #caughtUp}.
  */
 public final class Rejoin {
-    private record Heard(long term, Report report) {
-        static final Heard NOTHING = new Heard(0, Report.getDefaultInstance());
-
-        boolean strangerTo(Ancestry other) {
-            return Kinship.strangers(report.getAncestry(), other);
-        }
-
-        Position last() {
-            return new Position(report.getLastIndex(), report.getLastTerm());
-        }
-    }
-
     private final Member member;
     private final RaftLog log;
-    private final int[] witnesses;
-    private final Map<Integer, Heard> heard = new HashMap<>();
+    private final int self;
+    private final Reports reports = new Reports();
 
+    private List<Integer> unheard = List.of();
     private long highestTerm;
     private Position floor = Position.ORIGIN;
-    private boolean newGroup;
+    private boolean mayVoteEmpty;
     private boolean informed;
     private boolean caughtUp;
     private @Nullable Obstacle obstacle;
@@ -55,10 +45,8 @@ public final class Rejoin {
     Rejoin(Member member) {
         this.member = member;
         log = member.log();
-        witnesses = Arrays.stream(member.config().peers())
-                .filter(member.config().witnesses()::include)
-                .toArray();
-        conclude();
+        self = member.config().self();
+        reconsider();
     }
 
     /** The answer of a replica that will not use its disk. It lets the other two go on, as after one lost disk. */
@@ -71,6 +59,11 @@ public final class Rejoin {
     /** Whether this replica may take part at all. */
     boolean informed() {
         return informed;
+    }
+
+    /** The members that have yet to report. */
+    List<Integer> unheard() {
+        return unheard;
     }
 
     Optional<Obstacle> obstacle() {
@@ -90,9 +83,10 @@ public final class Rejoin {
     /**
      * The floor alone would do for one lost disk. Keeping empty replicas out of elections means that two empty disks
      * stop the group, where they might have elected a replica that was behind, and that three do not begin it anew.
+     * A pair needs both its votes, and neither of the two can be behind.
      */
     private boolean hasASay() {
-        return informed && (!empty() || newGroup);
+        return informed && (!empty() || mayVoteEmpty);
     }
 
     private boolean empty() {
@@ -109,9 +103,9 @@ public final class Rejoin {
      */
     void tick(boolean led) {
         if (!led && !caughtUp() && obstacle != Obstacle.STRANGER) {
-            for (int witness : witnesses) {
+            for (int peer : member.host().peers()) {
                 member.send(
-                        witness,
+                        peer,
                         Message.newBuilder().setInquiry(Inquiry.newBuilder().setIncarnation(member.incarnation())));
             }
         }
@@ -128,53 +122,62 @@ public final class Rejoin {
                 .setLastTerm(log.last().term())
                 .setBlank(blank())
                 .setAncestry(log.ancestry())
+                .setMembers(log.membership().toWire())
                 .setAdmitted(informed);
         member.send(from, Message.newBuilder().setReport(report));
     }
 
     void onReport(int from, long term, Report report) {
-        if (report.getIncarnation() == member.incarnation() && !caughtUp() && obstacle != Obstacle.STRANGER) {
-            heard.put(from, new Heard(term, report));
-            conclude();
+        if (report.getIncarnation() == member.incarnation() && isWitness(from)) {
+            reports.put(from, term, report);
+            reconsider();
         }
     }
 
-    private void conclude() {
-        if (heard.size() < witnesses.length) {
+    private boolean isWitness(int peer) {
+        return peer != self && member.config().witnesses().include(peer);
+    }
+
+    void reconsider() {
+        if (caughtUp() || obstacle == Obstacle.STRANGER) {
             return;
         }
-        int[] peers = member.config().peers();
-        Heard first = heard.getOrDefault(peers[0], Heard.NOTHING);
-        Heard second = heard.getOrDefault(peers[1], Heard.NOTHING);
         Ancestry own = log.ancestry();
-        boolean peersAgree = !first.strangerTo(second.report().getAncestry());
-        if (peersAgree && !first.strangerTo(own) && !second.strangerTo(own)) {
-            accept(List.copyOf(heard.values()));
-        } else if (!peersAgree && outvotes(first, second, own)) {
-            accept(List.of(first, Heard.NOTHING));
-        } else if (!peersAgree && outvotes(second, first, own)) {
-            accept(List.of(second, Heard.NOTHING));
+        Map<Integer, Heard> heard = reports.credible(own, member.loss());
+        Optional<Obstacle> conflict = Reports.conflict(heard.values(), own);
+        Membership latest = member.loss()
+                .applyTo(heard.values().stream()
+                        .filter(_ -> conflict.isEmpty())
+                        .map(Heard::membership)
+                        .reduce(log.membership(), Membership::orLater));
+        List<Integer> others = latest.members().stream().filter(this::isWitness).toList();
+        unheard = others.stream()
+                .filter(peer -> !heard.containsKey(peer) && !member.loss().excuses(peer, latest))
+                .toList();
+        if (conflict.isEmpty() && unheard.isEmpty()) {
+            countEmptyDisks(latest, others, heard);
+            accept(heard.values());
         } else if (!informed) {
-            boolean alone = peersAgree && first.strangerTo(own) && second.strangerTo(own);
-            boolean overruled =
-                    heard.values().stream().anyMatch(peer -> peer.report().getAdmitted() && peer.strangerTo(own));
-            obstacle = alone || overruled ? Obstacle.STRANGER : Obstacle.DISPUTED;
+            obstacle = conflict.filter(found -> found == Obstacle.STRANGER || unheard.isEmpty())
+                    .orElse(null);
         }
     }
 
-    /** Of two peers that disagree, the one is right that has been admitted, or else that this replica agrees with. */
-    private static boolean outvotes(Heard peer, Heard rival, Ancestry own) {
-        return !peer.strangerTo(own)
-                && !rival.report().getAdmitted()
-                && (peer.report().getAdmitted() || rival.strangerTo(own));
+    private void countEmptyDisks(Membership latest, List<Integer> others, Map<Integer, Heard> heard) {
+        boolean newGroup = blank()
+                && others.stream()
+                        .map(heard::get)
+                        .allMatch(peer -> peer == null || peer.report().getBlank());
+        long emptyPeers = others.stream()
+                .filter(peer -> heard.getOrDefault(peer, Heard.NOTHING).last().index() == 0)
+                .count();
+        mayVoteEmpty = newGroup || (latest.isPair() && emptyPeers == 0);
+        boolean stuck = !newGroup && emptyPeers > 0 && latest.votes(self);
+        obstacle = !stuck ? null : emptyPeers == 1 ? Obstacle.TWO_EMPTY : Obstacle.ALL_EMPTY;
     }
 
-    private void accept(List<Heard> peers) {
+    private void accept(Collection<Heard> peers) {
         floor = peers.stream().map(Heard::last).reduce(Position.ORIGIN, (a, b) -> a.covers(b) ? a : b);
-        newGroup = blank() && peers.stream().allMatch(peer -> peer.report().getBlank());
-        long emptyPeers =
-                peers.stream().filter(peer -> peer.last().index() == 0).count();
-        obstacle = newGroup || emptyPeers == 0 ? null : emptyPeers == 1 ? Obstacle.TWO_EMPTY : Obstacle.ALL_EMPTY;
         if (!informed) {
             informed = true;
             long reported = peers.stream().mapToLong(Heard::term).max().orElse(0);

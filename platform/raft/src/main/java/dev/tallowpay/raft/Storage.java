@@ -26,6 +26,9 @@ public interface Storage {
      */
     List<Entry> read(long from, long to, int maxBytes);
 
+    /** The indexes of the entries for which {@link Membership#isChange} holds, in order. */
+    List<Long> changes();
+
     void append(Entry entry);
 
     /**

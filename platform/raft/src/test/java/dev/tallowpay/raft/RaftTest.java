@@ -30,7 +30,7 @@ class RaftTest implements Host {
                 .setPayload(ByteString.copyFromUtf8("old"))
                 .build());
         raft = new Raft(
-                new RaftConfig(0, 0, false, Witnesses.ALL),
+                new RaftConfig(0, false, Witnesses.ALL, RaftConfig.PATIENCE),
                 log,
                 Position.ORIGIN,
                 Lineage.getDefaultInstance(),
@@ -137,6 +137,16 @@ class RaftTest implements Host {
 
     @Override
     public long nanos() {
+        return 0;
+    }
+
+    @Override
+    public List<Integer> peers() {
+        return List.of(1, 2);
+    }
+
+    @Override
+    public int preferredSeat() {
         return 0;
     }
 

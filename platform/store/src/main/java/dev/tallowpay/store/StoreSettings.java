@@ -1,22 +1,25 @@
 package dev.tallowpay.store;
 
+import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.log.Disk;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * What a replica needs from its process.
  *
+ * @param patience how long a voter may be silent before it is voted out
  * @param dataDir holds everything that this replica persists: {@code log/}, {@code state/} and, while
  *     one is in transit, {@code snapshots/}
  */
-public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses, ApplyPriority priority) {
+public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses, ApplyPriority priority, Duration patience) {
     /** The only disk and witnesses that a production node uses. */
     public static StoreSettings in(Path dataDir) {
-        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED);
+        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED, RaftConfig.PATIENCE);
     }
 
     public StoreSettings with(ApplyPriority priority) {
-        return new StoreSettings(dataDir, disk, witnesses, priority);
+        return new StoreSettings(dataDir, disk, witnesses, priority, patience);
     }
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.raft.log;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Ballot;
+import dev.tallowpay.raft.Membership;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.log.LogFormat.RecordType;
@@ -123,9 +124,14 @@ public final class FileLog implements Storage, AutoCloseable {
     }
 
     @Override
+    public List<Long> changes() {
+        return index.changes();
+    }
+
+    @Override
     public void append(Entry entry) {
         int offset = put(RecordType.ENTRY, last().index() + 1, entry.getTerm(), entry.getPayload());
-        index.append(entry.getTerm(), offset);
+        index.append(entry.getTerm(), offset, Membership.isChange(entry.getPayload()));
         recent.add(entry);
     }
 

@@ -4,13 +4,17 @@ import dev.tallowpay.raft.Ballot;
 import dev.tallowpay.raft.Position;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What the records of a log add up to. Recovery and live changes both build it, by the same calls. */
 final class LogIndex {
     private final Deque<Segment> segments = new ArrayDeque<>();
     /** The term of each run of entries, by the run's first index. */
     private final TreeMap<Long, Long> terms = new TreeMap<>();
+
+    private final TreeSet<Long> changes = new TreeSet<>();
 
     private Ballot ballot = Ballot.FIRST;
     private Position base = Position.ORIGIN;
@@ -48,6 +52,10 @@ final class LogIndex {
         return index == last.index() ? last.term() : terms.floorEntry(index).getValue();
     }
 
+    List<Long> changes() {
+        return List.copyOf(changes);
+    }
+
     Segment holding(long index) {
         return segments.stream()
                 .filter(segment -> segment.holds(index))
@@ -56,8 +64,11 @@ final class LogIndex {
     }
 
     /** Adds the next entry, which lies at the offset in the newest segment. */
-    void append(long term, int offset) {
+    void append(long term, int offset, boolean changesMembership) {
         long index = last.index() + 1;
+        if (changesMembership) {
+            changes.add(index);
+        }
         if (term != last.term()) {
             terms.put(index, term);
         }
@@ -76,6 +87,7 @@ final class LogIndex {
             base = position;
         }
         segments.forEach(segment -> segment.forgetAfter(contained ? index : 0));
+        changes.tailSet(contained ? index : 0, false).clear();
         last = position;
     }
 
@@ -85,6 +97,7 @@ final class LogIndex {
             base = new Position(oldest.lastIndex(), termAt(oldest.lastIndex()));
             terms.put(base.index(), base.term());
             terms.headMap(base.index()).clear();
+            changes.headSet(base.index(), true).clear();
         }
         return oldest;
     }

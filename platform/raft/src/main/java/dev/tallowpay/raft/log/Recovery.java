@@ -3,6 +3,7 @@ package dev.tallowpay.raft.log;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tallowpay.raft.Membership;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
@@ -140,7 +141,11 @@ final class Recovery {
                 if (stored.position().index() != index.last().index() + 1) {
                     throw new CorruptLogException(segment.file(), stored.position() + " follows " + index.last());
                 }
-                index.append(stored.position().term(), offset);
+                ByteBuffer payload = stored.payload();
+                index.append(
+                        stored.position().term(),
+                        offset,
+                        payload.hasRemaining() && Membership.beginsChange(payload.get(0)));
             }
         }
     }

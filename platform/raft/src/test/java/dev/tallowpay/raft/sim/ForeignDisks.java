@@ -1,5 +1,6 @@
 package dev.tallowpay.raft.sim;
 
+import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,9 @@ final class ForeignDisks {
         if (peers.stream().anyMatch(peer -> peer.lineage().getOpeningsCount() == 0)) {
             return Optional.empty();
         }
-        if (copy.isEmpty() && group.machines().stream().allMatch(Machine::diskSound)) {
+        if (copy.isEmpty()
+                && group.machines().stream()
+                        .allMatch(machine -> machine.diskSound() && machine.self() < RaftConfig.REPLICAS)) {
             copy = group.machines().stream().map(Machine::image).toList();
         }
         // A copy is a fork only once the original has gone on too. Before that it is simply the later state.

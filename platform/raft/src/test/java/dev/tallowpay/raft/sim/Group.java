@@ -4,12 +4,16 @@ import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.wire.Message;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
-/** Three simulated machines, their network, and clients that write to and read from all of them. */
+/** Simulated machines, their network, and clients that write to and read from all of them. */
 final class Group {
     static final int PREFERRED = 0;
 
@@ -19,7 +23,12 @@ final class Group {
     private final Network network;
     private final Judge judge = new Judge();
     private final List<Machine> machines = new ArrayList<>();
+    /** Also those that the directory no longer lists. */
+    private final Map<Integer, Machine> everyMachine = new TreeMap<>();
+
     private final double clockSkew;
+    private final IntFunction<Witnesses> witnessesOf;
+    private final Duration patience;
 
     private boolean clientsActive = true;
     private double pausesInAppend;
@@ -29,11 +38,17 @@ final class Group {
 
     /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
     Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf) {
+        this(seed, clockSkew, witnessesOf, RaftConfig.PATIENCE);
+    }
+
+    Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf, Duration patience) {
+        this.witnessesOf = witnessesOf;
+        this.patience = patience;
         world = new World(seed);
         network = new Network(world);
         this.clockSkew = clockSkew;
         for (int self = 0; self < RaftConfig.REPLICAS; self++) {
-            machines.add(new Machine(this, self, witnessesOf.apply(self)));
+            add(self);
         }
         machines.forEach(Machine::backUp);
         machines.forEach(Machine::start);
@@ -47,9 +62,24 @@ final class Group {
         return group;
     }
 
+    Machine add(int holder) {
+        Machine machine = new Machine(this, holder, witnessesOf.apply(holder));
+        machines.add(machine);
+        everyMachine.put(holder, machine);
+        return machine;
+    }
+
+    void remove(Machine machine) {
+        machines.remove(machine);
+    }
+
+    Duration patience() {
+        return patience;
+    }
+
     private void request() {
         long mustSee = judge.lastObserved();
-        for (Machine machine : clientsActive ? machines : List.<Machine>of()) {
+        for (Machine machine : clientsActive ? everyMachine.values() : List.<Machine>of()) {
             if (world.chance(0.7)) {
                 machine.deliver(server -> server.application().write(world.between(1, 2_000), () -> {
                     if (world.chance(pausesInAppend)) {
@@ -85,7 +115,7 @@ final class Group {
         return network.send(
                 letter.from(),
                 letter.to(),
-                () -> machine(letter.to()).deliver(peer -> peer.raft().receive(letter.from(), letter.message())));
+                () -> machine(letter.to()).deliver(peer -> peer.receive(letter.from(), letter.message())));
     }
 
     void eavesdrop(Consumer<Letter> listener) {
@@ -108,12 +138,13 @@ final class Group {
         return clockSkew;
     }
 
+    /** Those in the directory. */
     List<Machine> machines() {
         return machines;
     }
 
     Machine machine(int number) {
-        return machines.get(number);
+        return Objects.requireNonNull(everyMachine.get(number));
     }
 
     void setClientsActive(boolean active) {
@@ -135,7 +166,7 @@ final class Group {
     List<Integer> leaders() {
         return machines.stream()
                 .filter(machine -> machine.is(Raft.State.LEADER))
-                .map(machines::indexOf)
+                .map(Machine::self)
                 .toList();
     }
 
@@ -158,6 +189,7 @@ final class Group {
         world.runFor(3_000);
         for (Machine machine : machines) {
             Judge.require(!machine.is(Raft.State.REJOINING), "a replica never rejoined");
+            Judge.require(machine.ready(), "a replica never got its vote");
             machine.deliver(server -> judge.holdsEveryWrite(server.application().state()));
         }
     }

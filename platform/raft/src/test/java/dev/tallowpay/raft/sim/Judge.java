@@ -1,7 +1,9 @@
 package dev.tallowpay.raft.sim;
 
+import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Members;
 import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +29,10 @@ final class Judge {
     private long lastObserved;
     private long commands;
     private long reads;
+    private List<Integer> seated = List.of(0, 1, 2);
+    private List<Integer> voters = seated;
+    private long changes;
+    private long forcedChanges;
     private boolean lookingAway;
 
     /** For a group that only supplies disks, and may begin in the middle of a history. */
@@ -72,6 +78,9 @@ final class Judge {
             return;
         }
         history.add(after);
+        if (batch.hasMembers()) {
+            changed(batch);
+        }
         require(batch.getCommandsCount() == 0 || batch.getLogTimeMicros() >= before.timeMicros(), "log time went back");
         for (int i = 0; i < batch.getCommandsCount(); i++) {
             long command = Long.parseLong(batch.getCommands(i).toStringUtf8());
@@ -80,6 +89,26 @@ final class Judge {
                 require(applied.add(command), "a command took effect twice");
             }
         }
+    }
+
+    private void changed(Batch batch) {
+        Members members = batch.getMembers();
+        for (int voter : members.getVotersList()) {
+            require(voters.contains(voter) || voter >= seated.get(Holders.seat(voter)), "a fenced holder got a vote");
+        }
+        voters = members.getVotersList();
+        seated = members.getSeatedList();
+        changes++;
+        forcedChanges += batch.getNonce() == 0 ? 0 : 1;
+    }
+
+    long changes() {
+        return changes;
+    }
+
+    /** Those that opened a term, after the loss of one voter of two. */
+    long forcedChanges() {
+        return forcedChanges;
     }
 
     void acknowledged(long index) {

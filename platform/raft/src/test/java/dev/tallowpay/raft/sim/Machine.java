@@ -1,5 +1,6 @@
 package dev.tallowpay.raft.sim;
 
+import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: the disk, its old copies, and the faults that are acting on them. */
@@ -24,6 +26,8 @@ final class Machine {
     private Lineage savedLineage = Lineage.getDefaultInstance();
     private boolean mayBegin = true;
     private @Nullable Server server;
+    private List<Integer> peers = List.of();
+    private long downUntil;
     private int starts;
     private boolean diskLost;
     private boolean foreign;
@@ -36,6 +40,36 @@ final class Machine {
         this.self = self;
         this.witnesses = witnesses;
         world = group.world();
+        know(IntStream.range(0, RaftConfig.REPLICAS).boxed().toList());
+    }
+
+    int self() {
+        return self;
+    }
+
+    List<Integer> peers() {
+        return peers;
+    }
+
+    /** Takes a version of the directory. */
+    void know(List<Integer> holders) {
+        peers = holders.stream().filter(holder -> holder != self).toList();
+    }
+
+    boolean ready() {
+        return server != null && server.raft().seated();
+    }
+
+    /** Nothing starts it before then. */
+    void goDown(long nanos) {
+        crash();
+        downUntil = Math.max(downUntil, world.nanos() + nanos);
+        world.after(nanos, this::start);
+    }
+
+    void destroy() {
+        crash();
+        downUntil = Long.MAX_VALUE;
     }
 
     @Nullable
@@ -48,11 +82,11 @@ final class Machine {
     }
 
     void start() {
-        if (server == null) {
+        if (server == null && world.nanos() >= downUntil) {
             frozenUntil = 0;
             Server[] started = new Server[1];
             SimLog log = new SimLog(platter, done -> world.after(syncNanos(), () -> run(started[0], done)));
-            RaftConfig config = new RaftConfig(self, Group.PREFERRED, mayBegin, witnesses);
+            RaftConfig config = new RaftConfig(self, mayBegin, witnesses, group.patience());
             started[0] = new Server(group, this, config, self + "." + ++starts, log, savedState, savedLineage);
             server = started[0];
             server.start();
@@ -156,8 +190,8 @@ final class Machine {
         foreign = false;
     }
 
-    /** The rule's assumption: another disk may be lost only while this holds. */
+    /** The rule's assumption: another disk may be lost only while this holds. A newcomer has nothing to lose yet. */
     boolean diskSound() {
-        return !diskLost && platter.last().index() > 0;
+        return !diskLost && (platter.last().index() > 0 || Holders.generation(self) > 0);
     }
 }

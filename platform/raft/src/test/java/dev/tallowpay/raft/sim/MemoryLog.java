@@ -1,11 +1,13 @@
 package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.Ballot;
+import dev.tallowpay.raft.Membership;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.wire.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The plainest reading of {@link Storage}: the simulated disk is built on it, and the real one is held to it. */
 public class MemoryLog implements Storage {
@@ -61,6 +63,14 @@ public class MemoryLog implements Storage {
             bytes += get(index).getPayload().size();
         }
         return result;
+    }
+
+    @Override
+    public List<Long> changes() {
+        return LongStream.rangeClosed(base.index() + 1, last().index())
+                .filter(index -> Membership.isChange(get(index).getPayload()))
+                .boxed()
+                .toList();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.raft.Membership;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +19,10 @@ final class Nemesis {
     private final List<Runnable> faults = new ArrayList<>();
     private final List<Group.Letter> recorded = new ArrayList<>();
     private final ForeignDisks foreignDisks;
+    private final Operator operator;
     private long disksLost;
     private long disksRefused;
-    /** The chance that a vote, or a new leader's first messages, set off a fault at once. */
+    /** The chance that a vote, a change of members, or a new leader's first messages, set off a fault at once. */
     private double ambush;
     /** The chance that an old message is delivered again when a replica asks for reports or votes. */
     private double echo;
@@ -27,10 +30,12 @@ final class Nemesis {
     private int target = NOBODY;
     private long lastTerm;
     private int lettersInTerm;
+    private long lastChange;
 
     Nemesis(Group group, boolean mountsForeignDisks) {
         this.group = group;
         foreignDisks = new ForeignDisks(group);
+        operator = new Operator(group);
         world = group.world();
         List<Runnable> all = List.of(
                 () -> restartLater(victim()),
@@ -40,8 +45,7 @@ final class Nemesis {
                 () -> victim().slowDisk(world.between(0.1, 200)),
                 () -> victim().deliver(server -> server.raft().retire()),
                 () -> cutForAWhile(() -> group.network().isolate(number())),
-                () -> cutForAWhile(
-                        () -> group.network().cut(number(), world.random().nextInt(RaftConfig.REPLICAS))),
+                () -> cutForAWhile(() -> group.network().cut(number(), anyNumber())),
                 () -> group.network()
                         .setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
                 () -> group.setPausesInAppend(world.random().nextDouble(0.05)),
@@ -60,6 +64,21 @@ final class Nemesis {
         group.eavesdrop(this::overhear);
     }
 
+    /** Adds long absences, moves and replacements to the faults. */
+    Operator changeMembers() {
+        List<Runnable> changes = List.of(
+                () -> victim().goDown(world.between(1_000, 10_000)), () -> operator.move(victim()), this::replace);
+        changes.stream().filter(_ -> world.chance(0.7)).forEach(faults::add);
+        return operator;
+    }
+
+    private void replace() {
+        Machine victim = victim();
+        if (mayLoseTheDiskOf(victim)) {
+            operator.replace(victim);
+        }
+    }
+
     /** The dangerous moments last a millisecond, and faults at random times seldom hit them. */
     private void overhear(Group.Letter letter) {
         Message message = letter.message();
@@ -74,6 +93,15 @@ final class Nemesis {
         if (message.getTerm() > lastTerm) {
             lastTerm = message.getTerm();
             lettersInTerm = 0;
+        }
+        for (Entry entry : message.getAppend().getEntriesList()) {
+            long change = Membership.isChange(entry.getPayload())
+                    ? Fence.open(entry.getPayload()).getMembers().getIndex()
+                    : 0;
+            if (change > lastChange) {
+                lastChange = change;
+                lettersInTerm = 8;
+            }
         }
         if (++lettersInTerm < 16 && world.chance(ambush)) {
             world.after(world.between(0.01, 2), () -> strikeAt(world.chance(0.5) ? letter.from() : letter.to()));
@@ -121,13 +149,17 @@ final class Nemesis {
 
     /** Leaders are struck more often than their share. */
     private int number() {
-        if (target != NOBODY) {
+        if (target != NOBODY && group.machines().contains(group.machine(target))) {
             return target;
         }
         List<Integer> leaders = group.leaders();
-        return !leaders.isEmpty() && world.chance(0.3)
-                ? leaders.getLast()
-                : world.random().nextInt(RaftConfig.REPLICAS);
+        return !leaders.isEmpty() && world.chance(0.3) ? leaders.getLast() : anyNumber();
+    }
+
+    private int anyNumber() {
+        return group.machines()
+                .get(world.random().nextInt(group.machines().size()))
+                .self();
     }
 
     private Machine victim() {
@@ -145,7 +177,8 @@ final class Nemesis {
     }
 
     private boolean mayLoseTheDiskOf(Machine victim) {
-        return group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound());
+        return !operator.replacing()
+                && group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound());
     }
 
     private void mountForeignDisk() {
@@ -166,7 +199,7 @@ final class Nemesis {
                 disksRefused++;
                 machine.wipe();
                 machine.start();
-            } else if (machine.foreign()) {
+            } else if (machine.foreign() && group.machines().contains(machine)) {
                 emptyOnceRefused(machine);
             }
         });

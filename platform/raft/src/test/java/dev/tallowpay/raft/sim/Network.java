@@ -1,12 +1,14 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.RaftConfig;
-import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Loses, repeats, delays and reorders messages. A late one may arrive at a later run of its receiver. */
 final class Network {
     private final World world;
-    private final boolean[][] cut = new boolean[RaftConfig.REPLICAS][RaftConfig.REPLICAS];
+    private final Set<List<Integer>> cut = new HashSet<>();
+    private final Set<Integer> isolated = new HashSet<>();
 
     private double mischief;
     private long delayNanos;
@@ -25,22 +27,23 @@ final class Network {
     }
 
     void cut(int from, int to) {
-        cut[from][to] = true;
+        cut.add(List.of(from, to));
     }
 
     void isolate(int replica) {
-        for (int other = 0; other < RaftConfig.REPLICAS; other++) {
-            cut(replica, other);
-            cut(other, replica);
-        }
+        isolated.add(replica);
     }
 
     void heal() {
-        Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
+        cut.clear();
+        isolated.clear();
     }
 
     boolean send(int from, int to, Runnable delivery) {
-        if (cut[from][to] || world.chance(mischief)) {
+        if (cut.contains(List.of(from, to))
+                || isolated.contains(from)
+                || isolated.contains(to)
+                || world.chance(mischief)) {
             // A real link sometimes knows that it is down.
             return world.chance(0.7);
         }

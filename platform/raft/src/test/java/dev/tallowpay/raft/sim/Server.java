@@ -7,6 +7,7 @@ import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
+import java.util.List;
 import java.util.Optional;
 
 /** One run of one replica's process: the real core, hosted as the store hosts it, on a clock of its own. */
@@ -115,7 +116,23 @@ final class Server implements Host {
 
     @Override
     public boolean send(int to, Message message) {
-        return group.send(new Group.Letter(self, to, message));
+        return peers().contains(to) && group.send(new Group.Letter(self, to, message));
+    }
+
+    void receive(int from, Message message) {
+        if (peers().contains(from)) {
+            raft.receive(from, message);
+        }
+    }
+
+    @Override
+    public List<Integer> peers() {
+        return machine.peers();
+    }
+
+    @Override
+    public int preferredSeat() {
+        return Group.PREFERRED;
     }
 
     @Override

@@ -54,8 +54,11 @@ public record DataFolder(Path dir, Seat seat) {
         return Files.exists(permit());
     }
 
-    /** Makes an empty folder a replica of a new cluster, from a checkpoint on the same file system, which it takes over. */
+    /** Makes an empty folder a replica of a new cluster, from a checkpoint on the same file system, which it takes over. The group starts again from its founders. */
     public void seed(Path checkpoint) throws IOException {
+        LineageFile.write(
+                checkpoint,
+                LineageFile.read(checkpoint).toBuilder().clearMembers().build());
         Label.ofState(seat).putOn(checkpoint);
         Label.ofLog(seat).putOn(log());
         Folders.create(state());

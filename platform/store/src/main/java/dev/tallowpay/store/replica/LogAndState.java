@@ -5,6 +5,7 @@ import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.store.folder.ForeignFolderException;
 import dev.tallowpay.store.state.StateMachine;
+import java.util.List;
 
 /** The check that a state was made from a log, which in the folders of earlier releases no label shows. */
 final class LogAndState {
@@ -16,7 +17,8 @@ final class LogAndState {
         if (!log.contains(new Position(index, state.appliedTerm()))) {
             return;
         }
-        while (index > log.base().index() && log.termAt(index) != log.termAt(index - 1)) {
+        List<Long> changes = log.changes();
+        while (index > log.base().index() && (log.termAt(index) != log.termAt(index - 1) || changes.contains(index))) {
             index--;
         }
         if (index > log.base().index()) {

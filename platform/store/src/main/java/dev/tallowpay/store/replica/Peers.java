@@ -1,28 +1,57 @@
 package dev.tallowpay.store.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.InPlace;
 import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.rpc.Holder;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.folder.Seat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of this node's shard, by their numbers within the group. */
+/**
+ * The replicas of this node's shard that the roster has addresses for, by their numbers among the {@link Holders}. The
+ * roster says nothing of who has a vote.
+ */
 final class Peers {
     private final Node node;
     private final Seat seat;
-    private final List<Peer> replicas;
+    /** Fixed for this run: a holder's promises must not pass to the next at the same address. */
+    private final int self;
 
+    private Map<Integer, Peer> others = Map.of();
+    private int preferredLeader;
     private @Nullable Peer ofOtherCluster;
 
     Peers(Node node, Seat seat) {
         this.node = node;
         this.seat = seat;
-        replicas = node.roster().replicas(shard());
+        self = node.roster().holders(shard()).stream()
+                .filter(holder -> holder.peer().equals(node.self()))
+                .map(Peers::numberOf)
+                .findAny()
+                .orElseThrow(() -> new IllegalStateException("the roster does not list " + node.self()));
+        follow(node.roster());
+        node.onRoster(this::follow);
+    }
+
+    private void follow(Roster roster) {
+        others = roster.holders(shard()).stream()
+                .filter(holder -> !holder.peer().equals(node.self()) && numberOf(holder) != self)
+                .collect(Collectors.toMap(Peers::numberOf, Holder::peer));
+        preferredLeader = roster.preferredLeader(shard());
+    }
+
+    private static int numberOf(Holder holder) {
+        return Holders.of(holder.peer().index() % Roster.REPLICAS, holder.generation());
     }
 
     int shard() {
@@ -30,7 +59,18 @@ final class Peers {
     }
 
     int self() {
-        return seat.replica();
+        return self;
+    }
+
+    List<Integer> others() {
+        return List.copyOf(others.keySet());
+    }
+
+    /** The name of each one's node, which all holders of a seat share. */
+    List<String> names(List<Integer> holders) {
+        return holders.stream()
+                .map(holder -> Tier.STORE.label() + "-" + (shard() * Roster.REPLICAS + Holders.seat(holder)))
+                .toList();
     }
 
     /** A peer whose last message was dropped. */
@@ -39,20 +79,26 @@ final class Peers {
     }
 
     int preferredLeader() {
-        return node.roster().preferredLeader(shard());
+        return preferredLeader;
     }
 
     boolean send(int to, Message message) {
-        return node.messenger()
-                .send(
-                        replicas.get(to),
-                        message.toBuilder().setCluster(seat.cluster()).build().toByteArray());
+        Peer peer = others.get(to);
+        return peer != null
+                && node.messenger()
+                        .send(
+                                peer,
+                                message.toBuilder()
+                                        .setCluster(seat.cluster())
+                                        .setSenderGeneration(Holders.generation(self))
+                                        .setRecipientGeneration(Holders.generation(to))
+                                        .build()
+                                        .toByteArray());
     }
 
     void onMessage(BiConsumer<Integer, Message> receiver) {
         node.messenger().onMessage((peer, bytes) -> {
-            int from = replicas.indexOf(peer);
-            if (from < 0) {
+            if (peer.tier() != Tier.STORE || peer.index() / Roster.REPLICAS != shard()) {
                 return;
             }
             Message message = InPlace.parse(Message.parser(), UnsafeByteOperations.unsafeWrap(bytes));
@@ -60,10 +106,13 @@ final class Peers {
                 ofOtherCluster = peer;
                 return;
             }
-            if (peer.equals(ofOtherCluster)) {
+            if (ofOtherCluster != null && ofOtherCluster.index() == peer.index()) {
                 ofOtherCluster = null;
             }
-            receiver.accept(from, message);
+            int from = Holders.of(peer.index() % Roster.REPLICAS, message.getSenderGeneration());
+            if (others.containsKey(from) && message.getRecipientGeneration() == Holders.generation(self)) {
+                receiver.accept(from, message);
+            }
         });
     }
 }

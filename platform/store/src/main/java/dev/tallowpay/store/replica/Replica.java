@@ -1,6 +1,7 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Host;
+import dev.tallowpay.raft.Membership;
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
@@ -73,6 +74,7 @@ public final class Replica implements Role {
 
     private Raft.State role = Raft.State.REJOINING;
     private Standing standing = Standing.STANDBY;
+    private @Nullable Membership membership;
     private String problem = "";
     private long ticks;
     private boolean ticked;
@@ -93,7 +95,7 @@ public final class Replica implements Role {
         applier = new Applier(state, custody, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
-                new RaftConfig(peers.self(), peers.preferredLeader(), folder.mayBegin(), settings.witnesses()),
+                new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
                 log,
                 applier.progress().applied(),
                 lineage,
@@ -147,7 +149,7 @@ public final class Replica implements Role {
 
     @Override
     public Console console() {
-        return console;
+        return new SeatConsole(successor -> handle(() -> raft.replaceBy(successor)), console);
     }
 
     /** Brings an event from another thread to the loop. */
@@ -265,12 +267,16 @@ public final class Replica implements Role {
             LOG.log(Level.INFO, "Shard {0}: {1} in term {2}", peers.shard(), role, raft.term());
             metrics.publish(currentStatus());
         }
+        if (raft.admitted() && !raft.membership().equals(membership)) {
+            membership = raft.membership();
+            LOG.log(Level.INFO, "Shard {0}: the voters are {1}", peers.shard(), peers.names(membership.voters()));
+        }
     }
 
-    /** Only once the replica has rejoined is it safe to restart another of its shard. */
+    /** Only once the replica has rejoined and has its vote is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return role != Raft.State.REJOINING && !applier.damaged();
+        return raft.seated() && !applier.damaged();
     }
 
     @Override
@@ -295,7 +301,8 @@ public final class Replica implements Role {
                 snapshots.fetching(),
                 applier.damaged(),
                 raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
-                problem);
+                problem,
+                SeatStatus.of(raft, peers));
     }
 
     @Override
@@ -339,6 +346,16 @@ public final class Replica implements Role {
         @Override
         public long nanos() {
             return loop.nanos();
+        }
+
+        @Override
+        public List<Integer> peers() {
+            return peers.others();
+        }
+
+        @Override
+        public int preferredSeat() {
+            return peers.preferredLeader();
         }
 
         @Override

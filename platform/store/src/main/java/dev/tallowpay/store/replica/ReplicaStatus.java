@@ -23,12 +23,14 @@ record ReplicaStatus(
         boolean fetchingSnapshot,
         boolean damaged,
         boolean refused,
-        String problem) {
-    static final ReplicaStatus STARTING =
-            new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, false, "");
+        String problem,
+        SeatStatus seat) {
+    static final ReplicaStatus STARTING = new ReplicaStatus(
+            Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, false, "", SeatStatus.UNKNOWN);
 
     static ReplicaStatus refused(String problem) {
-        return new ReplicaStatus(Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, true, problem);
+        return new ReplicaStatus(
+                Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, true, problem, SeatStatus.UNKNOWN);
     }
 
     Map<String, Object> toMap() {
@@ -43,6 +45,9 @@ record ReplicaStatus(
         facts.put("disk_failing", diskFailing);
         facts.put("fetching_snapshot", fetchingSnapshot);
         facts.put("damaged", damaged);
+        if (!refused) {
+            seat.addTo(facts);
+        }
         if (!problem.isEmpty()) {
             facts.put("problem", problem);
         }

@@ -2,7 +2,6 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Position;
-import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.snapshot.SnapshotFetcher;
 import dev.tallowpay.raft.snapshot.SnapshotSource;
 import dev.tallowpay.raft.wire.Lineage;
@@ -11,15 +10,17 @@ import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /** Connects snapshot transfers, in both directions, to the loop and the state machine. */
 final class Snapshots implements AutoCloseable {
-    private final List<SnapshotSource> sources;
+    private final Map<Integer, SnapshotSource> sources = new HashMap<>();
+    private final Function<Integer, SnapshotSource> newSource;
     private final SnapshotFetcher fetcher;
 
     /** Both callbacks run on the loop. */
@@ -33,14 +34,12 @@ final class Snapshots implements AutoCloseable {
         Path folder = data.snapshots();
         Folders.delete(folder);
         Folders.create(folder);
-        sources = IntStream.range(0, RaftConfig.REPLICAS)
-                .mapToObj(peer -> new SnapshotSource(
-                        folder.resolve("to-" + peer),
-                        applier::checkpoint,
-                        file -> applier.verifyOwn(StateFiles::verify, file),
-                        chunk -> loop.execute(
-                                () -> send.accept(peer, Message.newBuilder().setChunk(chunk)))))
-                .toList();
+        newSource = peer -> new SnapshotSource(
+                folder.resolve("to-" + peer),
+                applier::checkpoint,
+                file -> applier.verifyOwn(StateFiles::verify, file),
+                chunk -> loop.execute(
+                        () -> send.accept(peer, Message.newBuilder().setChunk(chunk))));
         fetcher = new SnapshotFetcher(
                 folder.resolve("incoming"),
                 (peer, request) -> loop.execute(
@@ -71,7 +70,7 @@ final class Snapshots implements AutoCloseable {
 
     void receive(int from, Message message) {
         if (message.hasChunkRequest()) {
-            sources.get(from).onRequest(message.getChunkRequest());
+            sources.computeIfAbsent(from, newSource).onRequest(message.getChunkRequest());
         } else if (message.hasChunk()) {
             fetcher.onChunk(message.getChunk());
         }
@@ -79,12 +78,15 @@ final class Snapshots implements AutoCloseable {
 
     /** A peer that is fetching from here will need the log after this index. */
     long neededAfter() {
-        return sources.stream().mapToLong(SnapshotSource::neededAfter).min().orElseThrow();
+        return sources.values().stream()
+                .mapToLong(SnapshotSource::neededAfter)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override
     public void close() {
         fetcher.close();
-        sources.forEach(SnapshotSource::close);
+        sources.values().forEach(SnapshotSource::close);
     }
 }

@@ -38,9 +38,12 @@ import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A real replica on real sockets and files. Tests call its handler directly, leader or not, and can cut it off. */
@@ -65,15 +68,15 @@ final class TestReplica implements Node {
     private volatile Standing standing = Standing.STANDBY;
     private boolean stopped;
 
-    TestReplica(Peer self, Roster roster, Path dataDir) {
+    TestReplica(Peer self, Roster roster, Path dataDir, Duration patience) {
         node = RpcNode.start(
                 new RpcSettings(self, roster, new byte[32], null, 0.15, Duration.ZERO),
                 new CoordinatedPolicy(),
                 WorkObserver.NONE);
-        role = onLoop(() -> start(dataDir));
+        role = onLoop(() -> start(dataDir, patience));
     }
 
-    private Role start(Path dataDir) {
+    private Role start(Path dataDir, Duration patience) {
         Disk disk = new Disk() {
             @Override
             public void sync(Path file, FileChannel channel, long length) throws IOException {
@@ -91,7 +94,7 @@ final class TestReplica implements Node {
             return Replica.start(
                     this,
                     folder,
-                    new StoreSettings(dataDir, disk, Witnesses.ALL, ApplyPriority.FIXED),
+                    new StoreSettings(dataDir, disk, Witnesses.ALL, ApplyPriority.FIXED, patience),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);
         } catch (IOException e) {
@@ -117,7 +120,23 @@ final class TestReplica implements Node {
     }
 
     Object status(String fact) {
-        return Objects.requireNonNull(onLoop(role::status).get(fact));
+        return Objects.requireNonNull(status().get(fact));
+    }
+
+    Map<String, Object> status() {
+        return onLoop(role::status);
+    }
+
+    void command(String words) {
+        onLoop(() -> role.console().answer(List.of(words.split(" ", -1)))).join();
+    }
+
+    boolean running() {
+        return !stopped;
+    }
+
+    void follow(Roster roster) {
+        node.follow(roster);
     }
 
     CompletableFuture<Reply> call(StoreRequest request, Duration budget) {
@@ -183,6 +202,11 @@ final class TestReplica implements Node {
     @Override
     public Roster roster() {
         return node.roster();
+    }
+
+    @Override
+    public void onRoster(Consumer<Roster> listener) {
+        node.onRoster(listener);
     }
 
     @Override

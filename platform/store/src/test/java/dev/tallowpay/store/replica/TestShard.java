@@ -2,9 +2,12 @@ package dev.tallowpay.store.replica;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.rpc.Holder;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Counter;
@@ -22,8 +25,11 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.awaitility.core.ConditionFactory;
 
 /** Three replicas in this process, holding one counter. */
@@ -39,25 +45,67 @@ final class TestShard implements AutoCloseable {
             .build();
 
     private final Path folder;
-    private final Roster roster;
-    private final List<TestReplica> replicas = new ArrayList<>();
+    private final Duration patience;
+    private final List<Holder> holders = new ArrayList<>();
+    private final List<TestReplica> replicas = new CopyOnWriteArrayList<>();
 
     TestShard(Path folder) throws IOException {
+        this(folder, RaftConfig.PATIENCE);
+    }
+
+    TestShard(Path folder, Duration patience) throws IOException {
         this.folder = folder;
+        this.patience = patience;
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (ServerSocket a = new ServerSocket(0, 1, loopback);
                 ServerSocket b = new ServerSocket(0, 1, loopback);
                 ServerSocket c = new ServerSocket(0, 1, loopback)) {
-            List<Peer> peers = new ArrayList<>();
             for (ServerSocket socket : List.of(a, b, c)) {
-                peers.add(new Peer(Tier.STORE, peers.size(), new InetSocketAddress(loopback, socket.getLocalPort())));
+                holders.add(new Holder(peerAt(holders.size(), socket), 0));
             }
-            roster = new Roster(peers);
         }
-        roster.replicas(0).forEach(peer -> replicas.add(new TestReplica(peer, roster, dataDir(peer))));
+        holders.forEach(holder -> replicas.add(start(holder.peer())));
         eventually()
                 .until(() -> replicas.stream()
                         .allMatch(replica -> !replica.status("applied").equals(0L)));
+    }
+
+    private static Peer peerAt(int seat, ServerSocket socket) {
+        return new Peer(Tier.STORE, seat, new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort()));
+    }
+
+    private TestReplica start(Peer peer) {
+        return new TestReplica(peer, roster(), dataDir(peer), patience);
+    }
+
+    /** Of two holders of a seat, the earlier has it. */
+    private Roster roster() {
+        Map<Integer, Peer> seats = new HashMap<>();
+        holders.forEach(holder -> seats.putIfAbsent(holder.peer().index(), holder.peer()));
+        List<Holder> later =
+                holders.stream().filter(holder -> holder.generation() > 0).toList();
+        return new Roster(List.copyOf(seats.values()), SlotTable.founding(1), later);
+    }
+
+    /** Starts generation 1 of the seat, at another address and on an empty folder. */
+    TestReplica addSuccessor(int seat) throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            holders.add(new Holder(peerAt(seat, socket), 1));
+        }
+        replicas.add(start(holders.getLast().peer()));
+        publish();
+        return replicas.getLast();
+    }
+
+    void drop(TestReplica replica) {
+        replica.stop();
+        replicas.remove(replica);
+        holders.removeIf(holder -> holder.peer().equals(replica.self()));
+        publish();
+    }
+
+    private void publish() {
+        replicas.stream().filter(TestReplica::running).forEach(replica -> replica.follow(roster()));
     }
 
     static ConditionFactory eventually() {
@@ -77,7 +125,7 @@ final class TestShard implements AutoCloseable {
     }
 
     Path dataDir(Peer peer) {
-        return folder.resolve(peer.name());
+        return folder.resolve(peer.name() + "-" + peer.address().getPort());
     }
 
     List<TestReplica> replicas() {
@@ -90,8 +138,8 @@ final class TestShard implements AutoCloseable {
 
     TestReplica restart(TestReplica replica) {
         replica.stop();
-        TestReplica fresh = new TestReplica(replica.self(), roster, dataDir(replica.self()));
-        replicas.set(replica.self().index(), fresh);
+        TestReplica fresh = start(replica.self());
+        replicas.set(replicas.indexOf(replica), fresh);
         return fresh;
     }
 

@@ -1,0 +1,98 @@
+package dev.tallowpay.raft.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults while replicas are voted out, taken back, moved and replaced. Seeds are chosen as in {@link SimulationTest}. */
+class MembershipSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("sim.first", 0);
+    private static final long SEEDS = Long.getLong("sim.seeds", 1_000);
+
+    private static final Map<String, ToLongFunction<Reseating>> COUNTS = new TreeMap<>(Map.of(
+            "writes", Reseating::writes,
+            "changes", Reseating::changes,
+            "moves", Reseating::moves,
+            "replacements", Reseating::replacements,
+            "replacements in a pair", Reseating::forced,
+            "disks lost", Reseating::disksLost,
+            "disks refused", Reseating::disksRefused));
+
+    @Test
+    void noChangeOfMembersLosesAWriteAndEverySeatEndsHeld() {
+        List<Reseating> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .mapToObj(Reseating::run)
+                .toList();
+
+        assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
+                .as("replay one with -Dsim.seeds=1 -Dsim.first=SEED")
+                .isEmpty();
+        COUNTS.forEach((name, count) -> {
+            long total = runs.stream().mapToLong(count).sum();
+            System.out.printf("%d seeds: %d %s%n", SEEDS, total, name);
+            assertThat(total).as(name).isGreaterThanOrEqualTo(SEEDS / 50);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("bugs")
+    void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
+        Optional<String> failure = mutant.simulate(SEEDS, scratch);
+
+        System.out.printf("%s: %s%n", mutant, failure.orElse("not found"));
+        assertThat(failure).isPresent();
+    }
+
+    static List<Mutant> bugs() {
+        return List.of(
+                new Mutant(
+                        "a replica that starts believes its own membership",
+                        "Rejoin",
+                        ".filter(_ -> conflict.isEmpty())",
+                        ".filter(_ -> false)"),
+                new Mutant(
+                        "an empty disk never votes, even in a pair",
+                        "Rejoin",
+                        "latest.isPair() && emptyPeers == 0",
+                        "false"),
+                new Mutant(
+                        "a learner gets its vote in one step",
+                        "Seating",
+                        "current.withWitness(feed.follower())",
+                        "current.isPair() ? current.withVoter(feed.follower()) : current.withWitness(feed.follower())"),
+                new Mutant("a fenced holder is taken back", "Seating", "log.membership().fences(holder)", "false"),
+                new Mutant(
+                        "a pair commits on the follower's disk alone",
+                        "Leader",
+                        "voters.size() == 2 ? voters.getLast().match() : 0",
+                        "voters.getLast().match()"),
+                new Mutant("a learner's copy counts", "Followers", "membership.votes(feed.follower())", "true"),
+                new Mutant(
+                        "a learner gets what is not committed",
+                        "Followers",
+                        "feed.flush(log.commit(), 0)",
+                        "feed.flush(log.last().index(), 0)"),
+                new Mutant(
+                        "a replica without a vote stands",
+                        "Member",
+                        "loss.applyTo(log.membership())",
+                        "log.membership().votes(config.self()) ? loss.applyTo(log.membership()) : log.membership().withVoter(config.self())"),
+                new Mutant("the membership goes with the log", "Marks", ".setMembers(committed.toWire())", ""),
+                new Mutant(
+                        "a survivor's new partner is not put in the log",
+                        "Leader",
+                        "electors.equals(log.membership())",
+                        "true"));
+    }
+}

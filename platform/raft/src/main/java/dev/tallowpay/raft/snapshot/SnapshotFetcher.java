@@ -99,16 +99,26 @@ public final class SnapshotFetcher implements AutoCloseable {
         Folders.create(folder);
         ChunkRequest.Builder request = ChunkRequest.newBuilder()
                 .setTransfer(ThreadLocalRandom.current().nextLong() | 1);
-        Chunk last = fetchFile(source, request);
-        while (!last.getEndsSnapshot()) {
-            last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0));
+        Chunk last;
+        try (PendingChecks checks = new PendingChecks(check)) {
+            last = fetchFile(source, request, checks);
+            while (!last.getEndsSnapshot()) {
+                last = fetchFile(source, request.setFile(last.getFile() + 1).setOffset(0), checks);
+            }
+            while (!checks.passWithin(REPEAT_AFTER)) {
+                // So that the source keeps the log that follows.
+                peers.accept(source, request.build());
+                chunks.clear();
+            }
         }
         Folders.sync(folder);
         installer.install(folder, last.getIndex());
     }
 
     /** Returns the file's last chunk. */
-    private Chunk fetchFile(int source, ChunkRequest.Builder request) throws IOException, InterruptedException {
+    private Chunk fetchFile(int source, ChunkRequest.Builder request, PendingChecks checks)
+            throws IOException, InterruptedException {
+        checks.throwIfFailed();
         Chunk chunk = ask(source, request.build());
         Path file = folder.resolve(chunk.getName());
         if (!folder.equals(file.normalize().getParent())) {
@@ -123,7 +133,7 @@ public final class SnapshotFetcher implements AutoCloseable {
                 }
                 Thread.sleep(Duration.ofSeconds(chunk.getData().size()).dividedBy(BYTES_PER_SECOND));
                 if (chunk.getEndsFile()) {
-                    check.verify(file);
+                    checks.add(file);
                     return chunk;
                 }
                 chunk = ask(source, request.setOffset(length).build());

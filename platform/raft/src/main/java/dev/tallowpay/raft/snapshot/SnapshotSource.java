@@ -84,15 +84,24 @@ public final class SnapshotSource implements AutoCloseable {
     private void serve() throws IOException, InterruptedException {
         long transfer = 0;
         List<Path> files = List.of();
-        ChunkRequest request;
-        while ((request = requests.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) != null) {
-            if (request.getTransfer() != transfer && request.getFile() == 0 && request.getOffset() == 0) {
-                transfer = request.getTransfer();
-                files = takeCheckpoint();
+        PendingChecks checks = new PendingChecks(check);
+        try {
+            ChunkRequest request;
+            while ((request = requests.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) != null) {
+                if (request.getTransfer() != transfer && request.getFile() == 0 && request.getOffset() == 0) {
+                    transfer = request.getTransfer();
+                    checks.close();
+                    checks = new PendingChecks(check);
+                    files = takeCheckpoint();
+                }
+                if (request.getTransfer() == transfer) {
+                    checks.throwIfFailed();
+                    checks.add(files.get(request.getFile()));
+                    peer.accept(read(files, request));
+                }
             }
-            if (request.getTransfer() == transfer) {
-                peer.accept(read(files, request));
-            }
+        } finally {
+            checks.close();
         }
     }
 
@@ -107,9 +116,7 @@ public final class SnapshotSource implements AutoCloseable {
 
     private Chunk read(List<Path> files, ChunkRequest request) throws IOException {
         Path path = files.get(request.getFile());
-        if (request.getOffset() == 0) {
-            check.verify(path);
-        }
+
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long left = file.length() - request.getOffset();
             byte[] bytes = new byte[(int) Math.min(left, CHUNK_BYTES)];

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,61 @@ class SnapshotTransferTest {
         });
     }
 
+    /** A check may take longer than either end waits for the other. */
+    @Test
+    void bothEndsGoOnTalkingWhileFilesAreChecked() throws Exception {
+        CountDownLatch lastChunks = new CountDownLatch(2);
+        transfer(
+                (_, chunk) -> {
+                    if (chunk.getEndsSnapshot()) {
+                        lastChunks.countDown();
+                    }
+                    return List.of(chunk);
+                },
+                _ -> await(lastChunks));
+    }
+
+    @Test
+    void aFileThatFailsItsCheckIsNotInstalled() throws Exception {
+        CompletableFuture<SnapshotFetcher> receiver = new CompletableFuture<>();
+        AtomicInteger installs = new AtomicInteger();
+        try (SnapshotSource source = new SnapshotSource(
+                        folder.resolve("out"),
+                        SnapshotTransferTest::writeFiles,
+                        _ -> {},
+                        chunk -> receiver.join().onChunk(chunk));
+                SnapshotFetcher fetcher = new SnapshotFetcher(
+                        folder.resolve("in"),
+                        (_, request) -> source.onRequest(request),
+                        file -> {
+                            if (file.endsWith("small")) {
+                                throw new IOException("damaged");
+                            }
+                        },
+                        (_, _) -> installs.incrementAndGet())) {
+            receiver.complete(fetcher);
+            fetcher.fetchFrom(1);
+            while (fetcher.active()) {
+                Thread.sleep(10);
+            }
+        }
+        assertThat(installs).hasValue(0);
+        assertThat(folder.resolve("in")).doesNotExist();
+    }
+
+    private static void await(CountDownLatch latch) throws IOException {
+        try {
+            latch.await();
+        } catch (InterruptedException e) {
+            throw new IOException(e);
+        }
+    }
+
     private void transfer(BiFunction<Integer, Chunk, List<Chunk>> link) throws Exception {
+        transfer(link, _ -> {});
+    }
+
+    private void transfer(BiFunction<Integer, Chunk, List<Chunk>> link, FileCheck check) throws Exception {
         AtomicInteger sent = new AtomicInteger();
         AtomicInteger checkpoints = new AtomicInteger();
         CompletableFuture<SnapshotFetcher> receiver = new CompletableFuture<>();
@@ -57,10 +112,10 @@ class SnapshotTransferTest {
                             checkpoints.incrementAndGet();
                             return writeFiles(target);
                         },
-                        _ -> {},
+                        check,
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
-                        folder.resolve("in"), (_, request) -> source.onRequest(request), _ -> {}, (fetched, index) -> {
+                        folder.resolve("in"), (_, request) -> source.onRequest(request), check, (fetched, index) -> {
                             move(fetched, state);
                             installed.complete(index);
                         })) {

@@ -130,8 +130,7 @@ final class LogWriter implements AutoCloseable {
             }
             try {
                 for (long number = oldest; number <= segment.number(); number++) {
-                    Files.deleteIfExists(new Segment(folder, number).file());
-                    Folders.sync(folder);
+                    spare.retire(new Segment(folder, number).file());
                 }
             } catch (IOException e) {
                 LOG.log(Level.WARNING, "Cannot delete old segments in " + folder, e);

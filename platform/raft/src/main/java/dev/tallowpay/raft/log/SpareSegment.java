@@ -1,9 +1,9 @@
 package dev.tallowpay.raft.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The file of the next segment, filled with zeros ahead of time. A sync that overwrites has no size and no blocks to
- * record, and so costs about half of one that appends. An old segment would serve too, but its records could pass for
- * the rest of a torn frame. Use it on the log's I/O thread.
+ * record, and so costs about half of one that appends. A retired segment's file serves best, as it has its blocks and
+ * cached pages already. It too is filled, or its records could pass for the rest of a torn frame. Use it on the log's I/O
+ * thread.
  */
 final class SpareSegment {
     private static final System.Logger LOG = System.getLogger(SpareSegment.class.getName());
@@ -30,12 +31,14 @@ final class SpareSegment {
 
     private static final Duration REST = Duration.ofMillis(2);
 
+    private final Path folder;
     private final Path file;
     private final int bytes;
     private final ExecutorService background;
     private @Nullable CompletableFuture<Boolean> filled;
 
     SpareSegment(Path folder, int bytes, ExecutorService background) {
+        this.folder = folder;
         file = folder.resolve("spare");
         this.bytes = bytes;
         this.background = background;
@@ -61,15 +64,28 @@ final class SpareSegment {
         return false;
     }
 
+    /** On the background thread: removes a segment from the log, and keeps its file if there is no spare. */
+    void retire(Path segment) throws IOException {
+        if (Files.exists(segment) && Files.notExists(file)) {
+            Files.move(segment, file, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+            Files.deleteIfExists(segment);
+        }
+        Folders.sync(folder);
+    }
+
     private boolean fill() {
         ByteBuffer zeros = ByteBuffer.allocate(Math.min(bytes, STEP_BYTES));
-        try (FileChannel out = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
+        try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
+            // Before any zeros: a crash must not bring back a retired segment's name.
+            Folders.sync(folder);
+            out.truncate(bytes);
             for (int at = 0; at < bytes && !background.isShutdown(); at += zeros.capacity()) {
                 Disk.SYSTEM.write(file, out, zeros.clear(), at);
                 out.force(false);
                 LockSupport.parkNanos(REST.toNanos());
             }
-            return true;
+            return !background.isShutdown();
         } catch (IOException e) {
             boolean deleted = file.toFile().delete();
             LOG.log(Level.DEBUG, "Going on without a spare segment (deleted: {0}): {1}", deleted, e);

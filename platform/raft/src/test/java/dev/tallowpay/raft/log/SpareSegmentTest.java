@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +73,41 @@ class SpareSegmentTest {
             assertThat(log.base().index()).isPositive();
         }
         fixture.open().close();
+    }
+
+    @Test
+    void aRetiredSegmentIsUsedAgainWithNoneOfItsRecords(@TempDir Path links) throws Exception {
+        FileLogFixture fixture = new FileLogFixture(folder, SEGMENT_BYTES);
+        Set<Path> retired = new HashSet<>();
+        long last;
+        try (FileLog log = fixture.open()) {
+            do {
+                write(fixture, log, 1, "y".repeat(SEGMENT_BYTES / 7));
+                // A second link keeps the file system from giving the file's number to another.
+                Path link = links.resolve(log.files().getFirst().getFileName());
+                if (log.files().size() > 2 && retired.add(link)) {
+                    Files.createLink(link, log.files().getFirst());
+                    log.compact(log.last().index(), 2);
+                }
+                Thread.sleep(50);
+            } while (!isAmong(retired, log.files().getLast()));
+            byte[] newest = Files.readAllBytes(log.files().getLast());
+            assertThat(Arrays.copyOfRange(newest, SEGMENT_BYTES / 2, newest.length))
+                    .containsOnly(0);
+            last = log.last().index();
+        }
+        try (FileLog log = fixture.open()) {
+            assertThat(log.last().index()).isEqualTo(last);
+        }
+    }
+
+    private static boolean isAmong(Set<Path> links, Path file) throws IOException {
+        for (Path link : links) {
+            if (Files.isSameFile(link, file)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void writeUntilASpareIsInUse(FileLogFixture fixture, FileLog log) throws Exception {

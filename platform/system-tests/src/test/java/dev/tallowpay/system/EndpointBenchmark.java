@@ -32,7 +32,8 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Times each endpoint on small and large inputs, through the client library and a real cluster, and checks every
- * answer. Arguments: an empty folder, and the large merchant's number of orders. Run it with bench/endpoints/run.
+ * answer. Arguments: an empty folder, the large merchant's number of orders, and whether to use TLS. Run it with
+ * bench/endpoints/run.
  */
 final class EndpointBenchmark {
     private static final int LINES = 100;
@@ -60,7 +61,8 @@ final class EndpointBenchmark {
     public static void main(String[] args) throws Exception {
         Path dir = Path.of(args[0]);
         Path topology = Files.writeString(
-                dir.resolve("t.yaml"), "opening_credit: 1000000000000\ngateway: 1\npricing: 1\nledger: 1\nstore: 3\n");
+                dir.resolve("t.yaml"),
+                "opening_credit: 1000000000000\ngateway: 1\npricing: 1\nledger: 1\nstore: 3\ntls: " + args[2]);
         try (TestCluster running = TestCluster.up(dir.resolve("d"), topology.toString())) {
             EndpointBenchmark benchmark = new EndpointBenchmark(running);
             long orders = Long.parseLong(args[1]);

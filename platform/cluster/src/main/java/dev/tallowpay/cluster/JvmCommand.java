@@ -138,6 +138,10 @@ final class JvmCommand {
         ProcessBuilder command = new ProcessBuilder(words);
         // glibc otherwise gives each thread an arena, and each arena keeps what was freed in it.
         command.environment().put("MALLOC_ARENA_MAX", "2");
+        if (slot.tier() == Tier.STORE && plan.heapMib() >= ROOMY_HEAP_MIB) {
+            // Huge pages for its caches and filters, which lie outside the heap and are read at random.
+            command.environment().put("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
         command.environment().putAll(launch.environment());
         return command;
     }

@@ -39,6 +39,11 @@ record Account(byte[] key, int probe, boolean hasBalance, long balance, long len
                 key, standing.probe(), standing.hasBalance(), standing.balance(), standing.length(), lastEntry);
     }
 
+    /** As a fact at this position left it. */
+    static Account after(Fact fact, long position, byte[] key, Standing standing) {
+        return of(key, standing, fact.hasEntry() ? position : standing.previous());
+    }
+
     static Account fromCache(byte[] key, byte[] cached) {
         int head = (int) word(cached, 0);
         return new Account(key, head / 2, head % 2 == 1, word(cached, 1), word(cached, 2), word(cached, 3));

@@ -147,7 +147,7 @@ final class Accounts {
             Fact fact = journal.read(position);
             Standing standing = fact.standingOf(StorageKeys.nameOf(key));
             if (standing != null && standing.probe() == probe) {
-                Account account = Account.of(key, standing, fact.hasEntry() ? position : standing.previous());
+                Account account = Account.after(fact, position, key, standing);
                 cache.put(key, account.forCache());
                 return account;
             }

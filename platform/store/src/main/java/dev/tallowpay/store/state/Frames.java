@@ -16,7 +16,22 @@ final class Frames {
 
     private static final int LONGEST_RECORD = 8 << 20;
 
+    /** Gives so many of the journal's bytes, with zeros for those that it does not have. */
+    interface Bytes {
+        byte[] at(long position, int count) throws IOException;
+    }
+
     private Frames() {}
+
+    static Fact read(long position, Bytes journal, JournalFiles files) throws IOException {
+        byte[] bytes = journal.at(position, FIRST_READ_BYTES);
+        int size = sizeOf(bytes);
+        bytes = size > bytes.length ? journal.at(position, size) : bytes;
+        if (!isIntact(bytes, size, position)) {
+            throw new DamageException(files.pathAt(position), "fails its checksum at position " + position);
+        }
+        return Fact.unpack(recordOf(bytes), position);
+    }
 
     static void pack(Packer out, Packer record, long position) {
         out.counted(record);

@@ -2,7 +2,10 @@ package dev.tallowpay.store.state;
 
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +20,21 @@ final class HeadCache {
 
     private static final int WAYS = 8;
 
-    /** It fits a typical head at its fullest, so few ever need a second cell. */
-    static final int HEAD_GRAIN = 400;
+    /** It fits a head with a cart of three lines. */
+    static final int HEAD_GRAIN = 192;
 
-    private static final int SEGMENT_BYTES = 512 * HEAD_GRAIN;
+    /** A large cache takes its memory in whole huge pages. Both are multiples of every grain. */
+    private static final int SMALL_SEGMENT_BYTES = 192 << 10;
+
+    private static final int LARGE_SEGMENT_BYTES = 6 << 20;
 
     /** A cell begins with three shorts: its own size, the key's length and the value's. */
     private static final int HEADER = 3 * Short.BYTES;
 
     private static final int LARGEST_CELL = 16 * 1024;
+    /** The index is one buffer, and is all made at the start. */
+    private static final long MOST_CELLS = 1 << 25;
+
     private static final int LINE_BYTES = 64;
     private static final int TAG_BITS = 16;
 
@@ -38,12 +47,16 @@ final class HeadCache {
     private final ByteBuffer[] segments;
 
     /** Each entry is a cell's address in grains and some bits of its key's hash, or 0. */
-    private final long[] index;
+    private final LongBuffer index;
 
+    private final int segmentBytes;
     private final long ringBytes;
 
     /** Addresses only grow. They start high, so that an empty entry looks overwritten. */
     private long nextAddress;
+
+    /** While offers are taken: a bit for each key that has been put meanwhile, which it shares with others. */
+    private @Nullable BitSet putMeanwhile;
 
     /** Keeps the compiler from dropping a prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -52,9 +65,13 @@ final class HeadCache {
     HeadCache(long budgetBytes, int grain, Arena memory) {
         this.grain = grain;
         this.memory = memory;
-        segments = new ByteBuffer[(int) Math.max(1, budgetBytes / SEGMENT_BYTES)];
-        ringBytes = (long) segments.length * SEGMENT_BYTES;
-        index = new long[(int) (2 * ringBytes / grain)];
+        segmentBytes = budgetBytes < 16L * LARGE_SEGMENT_BYTES ? SMALL_SEGMENT_BYTES : LARGE_SEGMENT_BYTES;
+        segments = new ByteBuffer[(int) Math.max(1, Math.min(budgetBytes, MOST_CELLS * grain) / segmentBytes)];
+        ringBytes = (long) segments.length * segmentBytes;
+        index = memory.allocate(mostCells() * 3L / 2 * Long.BYTES, LINE_BYTES)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer();
         nextAddress = 2 * ringBytes;
     }
 
@@ -75,7 +92,7 @@ final class HeadCache {
         Arrays.setAll(places, i -> StorageKeys.hash(keys.get(i)));
         long sum = 0;
         for (long hash : places) {
-            sum += index[bucket(hash)] + index[bucket(hash) + WAYS - 1];
+            sum += index.get(bucket(hash));
         }
         int found = 0;
         for (long hash : places) {
@@ -90,8 +107,49 @@ final class HeadCache {
         prefetched = sum;
     }
 
+    int mostCells() {
+        return (int) (ringBytes / grain);
+    }
+
     void put(byte[] key, byte[] value) {
         long hash = StorageKeys.hash(key);
+        if (putMeanwhile != null) {
+            putMeanwhile.set(bitOf(hash));
+        }
+        store(key, hash, value);
+    }
+
+    /** From now on, another thread may read values as they stand, for {@link #offer}. */
+    void beginOffers() {
+        putMeanwhile = new BitSet(index.capacity());
+    }
+
+    /** Keeps those values that cannot have been replaced since offers began. Returns false once the cache is full. */
+    boolean offer(List<byte[]> keys, List<byte[]> values) {
+        BitSet replaced = putMeanwhile;
+        // The ring's first round ends here.
+        if (replaced == null || nextAddress >= 3 * ringBytes) {
+            return false;
+        }
+        prefetch(keys);
+        for (int i = 0; i < keys.size(); i++) {
+            long hash = StorageKeys.hash(keys.get(i));
+            if (!replaced.get(bitOf(hash))) {
+                store(keys.get(i), hash, values.get(i));
+            }
+        }
+        return true;
+    }
+
+    void endOffers() {
+        putMeanwhile = null;
+    }
+
+    private int bitOf(long hash) {
+        return bucket(hash) + (int) (hash & (WAYS - 1));
+    }
+
+    private void store(byte[] key, long hash, byte[] value) {
         int needed = HEADER + key.length + value.length;
         int entry = find(key, hash);
         if (entry >= 0) {
@@ -100,12 +158,12 @@ final class HeadCache {
                 writeValue(address, key, value);
                 return;
             }
-            index[entry] = 0;
+            index.put(entry, 0);
         }
         if (needed <= LARGEST_CELL) {
             long address = allocate(Math.ceilDiv(needed, grain) * grain, key);
             writeValue(address, key, value);
-            index[oldestIn(bucket(hash))] = (address / grain) << TAG_BITS | (char) hash;
+            index.put(oldestIn(bucket(hash)), (address / grain) << TAG_BITS | (char) hash);
         }
     }
 
@@ -126,7 +184,7 @@ final class HeadCache {
     private int candidate(int from, long hash) {
         int end = bucket(hash) + WAYS;
         for (int entry = from; entry < end; entry++) {
-            if ((char) index[entry] == (char) hash && addressAt(entry) >= nextAddress - ringBytes) {
+            if ((char) index.get(entry) == (char) hash && addressAt(entry) >= nextAddress - ringBytes) {
                 return entry;
             }
         }
@@ -134,14 +192,14 @@ final class HeadCache {
     }
 
     private long allocate(int cellBytes, byte[] key) {
-        if (offset(nextAddress) + cellBytes > SEGMENT_BYTES) {
-            nextAddress += SEGMENT_BYTES - offset(nextAddress);
+        if (offset(nextAddress) + cellBytes > segmentBytes) {
+            nextAddress += segmentBytes - offset(nextAddress);
         }
         long address = nextAddress;
         nextAddress += cellBytes;
         if (segments[segmentNumber(address)] == null) {
             segments[segmentNumber(address)] =
-                    memory.allocate(SEGMENT_BYTES, LINE_BYTES).asByteBuffer();
+                    memory.allocate(segmentBytes, LINE_BYTES).asByteBuffer();
         }
         segment(address)
                 .putShort(offset(address), (short) cellBytes)
@@ -167,11 +225,11 @@ final class HeadCache {
     }
 
     private int bucket(long hash) {
-        return (int) (((hash >>> Integer.SIZE) * (index.length / WAYS)) >>> Integer.SIZE) * WAYS;
+        return (int) (((hash >>> Integer.SIZE) * (index.capacity() / WAYS)) >>> Integer.SIZE) * WAYS;
     }
 
     private long addressAt(int entry) {
-        return (index[entry] >>> TAG_BITS) * grain;
+        return (index.get(entry) >>> TAG_BITS) * grain;
     }
 
     private ByteBuffer segment(long address) {
@@ -179,10 +237,10 @@ final class HeadCache {
     }
 
     private int segmentNumber(long address) {
-        return (int) (address / SEGMENT_BYTES % segments.length);
+        return (int) (address / segmentBytes % segments.length);
     }
 
-    private static int offset(long address) {
-        return (int) (address % SEGMENT_BYTES);
+    private int offset(long address) {
+        return (int) (address % segmentBytes);
     }
 }

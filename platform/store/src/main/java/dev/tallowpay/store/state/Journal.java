@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 
 /**
  * Every {@link Fact}, in order and for good. A fact's position is its offset among all the bytes, and is written once:
@@ -48,13 +49,7 @@ final class Journal implements AutoCloseable {
 
     Fact read(long position) {
         try {
-            byte[] bytes = bytesAt(position, Frames.FIRST_READ_BYTES);
-            int size = Frames.sizeOf(bytes);
-            bytes = size > bytes.length ? bytesAt(position, size) : bytes;
-            if (!Frames.isIntact(bytes, size, position)) {
-                throw new DamageException(files.pathAt(position), "fails its checksum at position " + position);
-            }
-            return Fact.unpack(Frames.recordOf(bytes), position);
+            return Frames.read(position, this::bytesAt, files);
         } catch (IOException e) {
             throw new StorageException("cannot read the journal", e);
         }
@@ -86,7 +81,7 @@ final class Journal implements AutoCloseable {
         } else if (position >= flushingFrom) {
             flushing.read((int) (position - flushingFrom), bytes);
         } else {
-            files.read(position, bytes);
+            files.read(position, ByteBuffer.wrap(bytes));
         }
         return bytes;
     }

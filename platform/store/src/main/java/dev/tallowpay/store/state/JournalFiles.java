@@ -101,9 +101,9 @@ final class JournalFiles implements AutoCloseable {
         };
     }
 
-    void read(long position, byte[] into) throws IOException {
+    void read(long position, ByteBuffer into) throws IOException {
         Map.Entry<Long, StoredFile> file = fileAt(position);
-        file.getValue().read(ByteBuffer.wrap(into), position - file.getKey());
+        file.getValue().read(into, position - file.getKey());
     }
 
     Path pathAt(long position) {

@@ -5,7 +5,7 @@ package dev.tallowpay.store.state;
  * it grows with the data. It lies outside the heap, where no collection stops the replica in order to move it.
  *
  * @param bufferBytes a write buffer is flushed at this size. There are two
- * @param cacheBytes for heads, and as much for accounts. Each takes memory as it fills
+ * @param cacheBytes for heads, and twice as much for accounts. Each takes memory as it fills
  * @param keyFilterBytes for the table's keys, and as much for the archive's
  * @param blockCacheBytes RocksDB's, for data, indexes and filters alike
  */

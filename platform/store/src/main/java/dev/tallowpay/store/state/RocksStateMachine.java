@@ -23,11 +23,18 @@ public final class RocksStateMachine implements StateMachine {
 
     /** Everything that a restore replaces. */
     private record Opened(
-            Database database, Archive archive, Arena memory, Shard shard, Flusher flusher, KeyLoader keyLoader)
+            Database database,
+            Archive archive,
+            Arena memory,
+            Shard shard,
+            Flusher flusher,
+            Warmup warmup,
+            KeyLoader keyLoader)
             implements AutoCloseable {
         @Override
         public void close() {
             keyLoader.close();
+            warmup.close();
             flusher.close();
             archive.close();
             memory.close();
@@ -72,6 +79,7 @@ public final class RocksStateMachine implements StateMachine {
         if (logTimeMillis > shard.appliedTimeMillis()) {
             appliedAtNanos = System.nanoTime();
         }
+        opened.warmup().poll();
         shard.beginEntry(index, term, logTimeMillis);
         List<byte[]> answers = shard.write(commands, answer);
         opened.flusher().poll();
@@ -86,6 +94,7 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public boolean maintain() {
         opened().flusher().poll();
+        opened.warmup().poll();
         boolean hasRoom = opened.flusher().hasRoom();
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
@@ -94,6 +103,7 @@ public final class RocksStateMachine implements StateMachine {
                 opened.shard().backlogs(logTimeMillis),
                 hasRoom);
         metrics.update(opened.shard().agreement());
+        metrics.warming(!opened.warmup().isOver());
         return hasRoom;
     }
 
@@ -198,6 +208,7 @@ public final class RocksStateMachine implements StateMachine {
                     memory,
                     shard,
                     new Flusher(database, storage, budget.bufferBytes(), shard),
+                    new Warmup(database, storage),
                     new KeyLoader(database, storage.keyHashes(), storage.tableFilter()));
         } catch (IOException | StorageException e) {
             if (archive != null) {

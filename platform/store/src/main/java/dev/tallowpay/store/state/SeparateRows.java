@@ -24,7 +24,11 @@ record SeparateRows(Table table, byte[] ownerKey) implements Rows {
 
     @Override
     public void delete(String name) {
-        table.delete(StorageKeys.row(ownerKey, name));
+        // A tombstone for a row that is not there would be stored, and slow every scan of the owner's rows.
+        byte[] key = StorageKeys.row(ownerKey, name);
+        if (table.get(key) != null) {
+            table.delete(key);
+        }
     }
 
     @Override

@@ -13,6 +13,7 @@ final class StateMetrics {
     private final Gauge disk;
     private final Gauge blocked;
     private final Gauge historyLost;
+    private final Gauge warming;
     private final Counter vainSearches;
 
     StateMetrics(PrometheusRegistry registry) {
@@ -22,11 +23,16 @@ final class StateMetrics {
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
         historyLost =
                 gauge(registry, "history_lost", "1 while this shard lacks payments that another has settled with it");
+        warming = gauge(registry, "caches_warming", "1 while the caches are being filled after a start");
         vainSearches = Counter.builder()
                 .name("tallowpay_store_vain_key_searches")
                 .help("Searches for a new key that the filters could not rule out")
                 .withoutExemplars()
                 .register(registry);
+    }
+
+    void warming(boolean underWay) {
+        warming.set(underWay ? 1 : 0);
     }
 
     void searchedInVain() {

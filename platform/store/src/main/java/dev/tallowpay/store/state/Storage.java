@@ -22,7 +22,7 @@ record Storage(
                 table,
                 archive,
                 new Heads(table, new HeadCache(budget.cacheBytes(), HeadCache.HEAD_GRAIN, memory), hashes, tableFilter),
-                new HeadCache(budget.cacheBytes(), Accounts.CACHE_GRAIN, memory),
+                new HeadCache(2 * budget.cacheBytes(), Accounts.CACHE_GRAIN, memory),
                 hashes,
                 tableFilter,
                 new ShardKeyFilter(budget.keyFilterBytes(), memory));

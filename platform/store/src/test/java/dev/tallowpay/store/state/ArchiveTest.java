@@ -124,6 +124,36 @@ class ArchiveTest {
         assertThatThrownBy(() -> open("live")).matches(StateFiles::isDamage);
     }
 
+    /** Without the files, only the cache can answer. */
+    @Test
+    void aStartFillsTheCacheOfAccounts() throws IOException {
+        try (Replica replica = new Replica(root.resolve("live"), 0, 1)) {
+            pay(replica, 150);
+            replica.reopen();
+            await().pollInSameThread().until(() -> replica.gauge("tallowpay_store_caches_warming") == 0);
+            for (Path file : files("live", JournalFiles.SUFFIX)) {
+                Files.write(file, new byte[0]);
+            }
+            assertThat(replica.balance(PAYEE))
+                    .isEqualTo(LongStream.range(0, 15_000).sum());
+            for (int n = 0; n < PAYERS; n++) {
+                assertThat(replica.balance(payer(n))).isEqualTo(n < 5_000 ? -2L * n - PAYERS : -n);
+            }
+        }
+    }
+
+    @Test
+    void paymentsMadeWhileACacheIsFilledAreNotUndone() throws IOException {
+        try (Replica replica = open("live")) {
+            pay(replica, 100);
+            for (int start = 0; start < 5; start++) {
+                replica.reopen();
+                pay(replica, 70);
+            }
+            assertHoldsAll(replica);
+        }
+    }
+
     private static void pay(Replica replica, int entries) {
         for (int i = 0; i < entries; i++) {
             replica.applyEntry(IntStream.range(payments(replica), payments(replica) + PER_ENTRY)

@@ -86,6 +86,17 @@ class FullDiskTest {
             }
             installsASnapshotOnceThereIsRoom(replica, Path.of(args[0]), ballast);
         }
+        anIndexFileThatFillsTheDiskIsDeleted(Path.of(args[0], "merged" + Run.SUFFIX));
+    }
+
+    private static void anIndexFileThatFillsTheDiskIsDeleted(Path file) {
+        assertThatThrownBy(() -> RunWriter.write(file, sink -> {
+                    for (long hash = 0; ; hash++) {
+                        sink.add(hash, hash);
+                    }
+                }))
+                .hasMessageContaining("No space left");
+        assertThat(file).doesNotExist();
     }
 
     private static void installsASnapshotOnceThereIsRoom(Replica replica, Path disk, Path ballast) throws IOException {

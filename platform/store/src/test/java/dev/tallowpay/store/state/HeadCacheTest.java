@@ -3,11 +3,30 @@ package dev.tallowpay.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class HeadCacheTest {
+    @Example
+    void anOfferNeverBringsBackWhatAPutHasReplaced() {
+        HeadCache cache = new HeadCache(512 * 1024, HeadCache.HEAD_GRAIN, Arena.ofAuto());
+        List<byte[]> keys = Stream.of("kept", "forgotten", "untouched")
+                .map(StorageKeys::owner)
+                .toList();
+        byte[] old = {1};
+        cache.beginOffers();
+        cache.put(keys.get(0), new byte[] {2});
+        cache.put(keys.get(1), new byte[40_000]);
+
+        assertThat(cache.offer(keys, List.of(old, old, old))).isTrue();
+
+        assertThat(keys.stream().map(cache::get)).containsExactly(new byte[] {2}, null, old);
+    }
+
     /** The ring comes round many times, and values grow, shrink and sometimes outgrow any cell. */
     @Property(tries = 10, seed = "4")
     void givesTheLatestValueOrNothing(@ForAll long seed) {

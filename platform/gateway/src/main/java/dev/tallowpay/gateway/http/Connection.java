@@ -139,7 +139,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             Connections target = canMove() ? wanted : all;
             age.beginRead(all.horizon().nanos(), 0);
-            age.leaveUnread(now());
             all.release(this);
             owner = null;
             all = target;
@@ -151,6 +150,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         owner = Thread.currentThread();
         all.hold(heldBytes);
         all.adopt(this);
+        // No poll of this loop has looked at the socket so far.
+        age.leaveUnread(now());
         all.loop().netty().register(channel);
         flushSoon();
         if (all.closing()) {

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests run one at a time, so each sees the effect of those before it. */
 final class Http1Session extends SimpleChannelInboundHandler<HttpObject> implements Session {
-    /** Half of Linux's initial receive window: less waiting input than this cannot have closed it. */
-    private static final int MAY_FILL_WINDOW_BYTES = 32 * 1024;
-
     /** HTTP/1.1 has no way to ask where the old input ends, so it is given this long to come. */
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -91,7 +88,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             age.unpin(pinnedAt);
         }
         waitedBytes = connection.inputWaited() ? waitedBytes + bytes : 0;
-        if (waitedBytes >= MAY_FILL_WINDOW_BYTES) {
+        if (waitedBytes >= HeldBack.MAY_FILL_WINDOW_BYTES) {
             age.pin(age.arrivedAt());
             pinnedAt = connection.now();
         }

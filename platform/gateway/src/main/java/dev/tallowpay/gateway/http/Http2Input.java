@@ -32,6 +32,10 @@ final class Http2Input {
         gathered = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(allocator, gathered, bytes);
     }
 
+    int bytes() {
+        return gathered.readableBytes();
+    }
+
     /** Hands on the whole frames, and keeps the rest. */
     void decode(FrameReader.Listener listener) throws Http2Exception {
         ByteBuf in = gathered;

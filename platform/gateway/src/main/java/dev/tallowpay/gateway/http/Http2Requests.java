@@ -55,6 +55,7 @@ final class Http2Requests {
         // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
         int busy = Math.max(connection.inProgress(), streams.size());
         Inbound request = head.finish();
+        request.notReadyBefore(connection.age().arrivedAt());
         if (connection.abandonsRequest() && !connection.spares(request)) {
             // Not REFUSED_STREAM, which would invite every client library to send it again at once.
             reset(id, Http2Error.CANCEL);

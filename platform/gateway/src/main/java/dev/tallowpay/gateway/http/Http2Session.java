@@ -28,11 +28,13 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private static final long CLOSE_PING = 0;
     private static final long WATCH_PING = -1;
+    private static final long WINDOW_PING = -2;
 
     private final Connection connection;
     private final Http2Input input;
     private final HeaderDecoder headers = new HeaderDecoder();
     private final LinkWatch link;
+    private final HeldBack heldBack = new HeldBack(() -> ping(WINDOW_PING));
     private @Nullable ChannelHandlerContext context;
     private @Nullable Http2Requests requests;
     private int lastStreamId;
@@ -101,6 +103,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             input.discard();
         } else if (!connection.reading()) {
             try {
+                heldBack.read(input.bytes(), connection.age().arrivedAt(), connection.now());
                 requests().setDecoding(true);
                 input.decode(this);
                 requests().setDecoding(false);
@@ -139,7 +142,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             headers.skip(block);
             requests().cutShort(id);
         } else {
-            Http2Head head = new Http2Head(connection.age().arrivedAt());
+            Http2Head head = new Http2Head(heldBack.sentAfter(connection.age().arrivedAt()));
             headers.decode(block, head);
             requests().start(id, head, block.length, last);
         }
@@ -218,6 +221,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             Frames.ping(output().frames(), true, data);
         } else if (data == CLOSE_PING && closeAnnounced) {
             closeWhenAnswered();
+        } else if (data == WINDOW_PING) {
+            heldBack.replied(connection.now());
         } else if (data == backlogPing && connection.age().pinned()) {
             connection.age().unpin(backlogPingAt);
         }

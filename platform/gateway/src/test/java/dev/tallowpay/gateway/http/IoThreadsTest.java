@@ -107,6 +107,21 @@ class IoThreadsTest {
         }
     }
 
+    @Test
+    void aRequestDoesNotGrowYoungerByMoving() throws Exception {
+        try (TestGateway gateway = new TestGateway(held, HttpLimits.DEFAULT, BACK_AND_FORTH, null);
+                Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            for (int i = 0; i < 2_000; i++) {
+                wire.send(Call.checkout("k"));
+                long sentBy = System.nanoTime();
+                HeldEdge.Held attempt = held.next();
+                assertThat(attempt.attempt().head().arrivedAt()).isLessThanOrEqualTo(sentBy);
+                attempt.apply(gateway);
+                wire.read();
+            }
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aHangUpOnAHelperIsHeardOnTheNodesLoop(Protocol protocol) throws Exception {

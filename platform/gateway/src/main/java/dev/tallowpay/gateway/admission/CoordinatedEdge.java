@@ -83,10 +83,11 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
-    public void dismissed(Flow flow, long arrivedAt) {
-        metrics.dismissed(flow);
+    public void dismissed(Flow flow, long arrivedAt, Cause cause) {
+        metrics.dismissed(flow, cause);
         reception.dismissed(arrivedAt, flow.ordinal());
-        if (loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
+        // A crowd must not shorten everybody else's queue.
+        if (cause != Cause.UNFAIR && loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
             pricing.dismissed(flow);
         }
     }

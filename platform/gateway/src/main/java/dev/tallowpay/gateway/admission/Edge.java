@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import java.util.function.Consumer;
@@ -28,8 +29,8 @@ public interface Edge {
         return Triage.NONE;
     }
 
-    /** Counts an attempt that a {@link Triage} has refused unread. */
-    default void dismissed(Flow flow, long arrivedAt) {}
+    /** Counts an attempt that was refused unread: as {@code EXPIRED} if it was late, and as {@code UNFAIR} if it came in a crowd. */
+    default void dismissed(Flow flow, long arrivedAt, Cause cause) {}
 
     /**
      * Asked before {@link #submit} where that is cheap, so that a refusal which no body could change does not cost the parsing of one.

@@ -98,8 +98,8 @@ final class EdgeMetrics {
         }
     }
 
-    void dismissed(Flow flow) {
-        refusals(flow, Cause.EXPIRED).inc();
+    void dismissed(Flow flow, Cause cause) {
+        refusals(flow, cause).inc();
     }
 
     /** Looking a series up costs more than counting in it. */

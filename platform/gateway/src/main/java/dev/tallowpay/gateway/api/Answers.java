@@ -68,9 +68,9 @@ final class Answers {
                 : hinted(problem(Problem.UNAVAILABLE, "this gateway is stopping", _ -> {}), 0, null);
     }
 
-    /** For an attempt that the edge dismissed. */
-    Outbound unread(boolean write, RandomGenerator random) {
-        return hinted(refused(Problem.UNREAD, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
+    /** For an attempt that is refused unread. */
+    Outbound unbooked(Problem problem, boolean write, RandomGenerator random) {
+        return hinted(refused(problem, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
     }
 
     private Outbound answered(Reply.Answer answer, String caller, boolean write) {

@@ -12,6 +12,7 @@ import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +36,7 @@ public final class Api implements RequestHandler {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
+    private final Crowds crowds;
     private final ApiMetrics.Tally metrics;
 
     private boolean draining;
@@ -43,6 +45,7 @@ public final class Api implements RequestHandler {
         this.edge = edge;
         this.clock = clock;
         this.attempts = new AttemptReader(keys, new Placement(shards), clock, random);
+        this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
     }
 
@@ -113,10 +116,16 @@ public final class Api implements RequestHandler {
         Route route = target.route();
         Deadline deadline = deadlineOf(request);
         int number = AttemptHeaders.attemptNumber(request);
-        if (number > 0 && edge.triage().dismisses(route.flow, request.readyAt(), deadline) && !spares(request)) {
-            edge.dismissed(route.flow, request.readyAt());
-            exchange.end(answers.unread(route.write(), random).with(other -> dismissLike(request, route, other)));
+        Crowds.Crowd crowd = crowds.count(request, route.flow);
+        // The edge must see and remember a caller who does not mark its retries.
+        Outbound unread = number > 0 ? refusalUnread(request, route, deadline, crowd) : null;
+        if (unread != null) {
+            exchange.end(unread);
             return;
+        }
+        if (crowd != null) {
+            crowd.read();
+            exchange.crowd = crowd;
         }
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
         exchange.caller = route == Route.LIST_ORDERS ? opened.subject() : "";
@@ -132,6 +141,25 @@ public final class Api implements RequestHandler {
         }
     }
 
+    /** Null if the request is to be read. */
+    private @Nullable Outbound refusalUnread(
+            Inbound request, Route route, Deadline deadline, Crowds.@Nullable Crowd crowd) {
+        if (crowd != null
+                && crowd.hopeless(clock.nanos() - request.readyAt())
+                && request.header(Header.RETRY_TICKET) == null) {
+            edge.dismissed(route.flow, request.readyAt(), Cause.UNFAIR);
+            return answers.unbooked(Problem.UNFAIR, route.write(), random);
+        }
+        boolean bystander = crowd == null && crowds.outnumber(route.flow);
+        if (bystander || !edge.triage().dismisses(route.flow, request.readyAt(), deadline) || spares(request)) {
+            return null;
+        }
+        edge.dismissed(route.flow, request.readyAt(), crowd != null && crowds.prevail() ? Cause.UNFAIR : Cause.EXPIRED);
+        Outbound unread = answers.unbooked(Problem.UNREAD, route.write(), random);
+        // Headers do not tell a crowd from its bystanders.
+        return crowds.prevail() ? unread : unread.with(other -> dismissLike(request, route, other));
+    }
+
     /** Most of a backlog ends here, so it is all that a gateway which has fallen behind does for a request. */
     private @Nullable String dismissLike(Inbound first, Route route, Inbound other) {
         try {
@@ -145,7 +173,8 @@ public final class Api implements RequestHandler {
                 return null;
             }
             String requestId = AttemptHeaders.requestId(other, random);
-            edge.dismissed(route.flow, other.readyAt());
+            crowds.countFlow(route.flow);
+            edge.dismissed(route.flow, other.readyAt(), Cause.EXPIRED);
             metrics.count(route, Problem.UNREAD.status);
             return requestId;
         } catch (BadRequest _) {
@@ -177,6 +206,8 @@ public final class Api implements RequestHandler {
         /** Kept only if the answer names it. */
         String caller = "";
 
+        Crowds.@Nullable Crowd crowd;
+
         Exchange(@Nullable Route route, Consumer<Outbound> respond) {
             this.route = route;
             this.respond = respond;
@@ -184,6 +215,7 @@ public final class Api implements RequestHandler {
 
         @Override
         public void accept(Verdict verdict) {
+            crowds.ended(crowd, verdict);
             end(answers.to(verdict, caller, requireNonNull(route).write()));
         }
 

@@ -5,6 +5,7 @@ import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import java.util.concurrent.Executor;
@@ -39,10 +40,10 @@ public final class EdgeLink {
         }
     }
 
-    private record Dismissed(Edge edge, Flow flow, long arrivedAt) implements Runnable {
+    private record Dismissed(Edge edge, Flow flow, long arrivedAt, Cause cause) implements Runnable {
         @Override
         public void run() {
-            edge.dismissed(flow, arrivedAt);
+            edge.dismissed(flow, arrivedAt, cause);
         }
     }
 
@@ -110,8 +111,8 @@ public final class EdgeLink {
         }
     }
 
-    void dismissed(Flow flow, long arrivedAt) {
-        there.execute(new Dismissed(edge, flow, arrivedAt));
+    void dismissed(Flow flow, long arrivedAt, Cause cause) {
+        there.execute(new Dismissed(edge, flow, arrivedAt, cause));
     }
 
     void promiseRoom(long source, Consumer<Boolean> answer) {

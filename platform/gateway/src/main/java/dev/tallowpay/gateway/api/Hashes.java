@@ -24,6 +24,10 @@ final class Hashes {
         return extend(start, text.getBytes(UTF_8));
     }
 
+    static long extend(long start, long word) {
+        return finish(step(start, word), Long.BYTES);
+    }
+
     static long extend(long start, byte[] bytes) {
         long hash = start;
         int at = 0;

@@ -14,6 +14,7 @@ import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.IoThreads;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -109,9 +110,9 @@ final class Stage implements AutoCloseable {
             }
 
             @Override
-            public void dismissed(Flow flow, long arrivedAt) {
+            public void dismissed(Flow flow, long arrivedAt, Cause cause) {
                 unanswered.incrementAndGet();
-                edge.dismissed(flow, arrivedAt);
+                edge.dismissed(flow, arrivedAt, cause);
             }
 
             @Override

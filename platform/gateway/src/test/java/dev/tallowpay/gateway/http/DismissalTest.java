@@ -11,6 +11,7 @@ import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -46,7 +47,7 @@ class DismissalTest {
         }
 
         @Override
-        public void dismissed(Flow flow, long arrivedAt) {
+        public void dismissed(Flow flow, long arrivedAt, Cause cause) {
             counted.incrementAndGet();
         }
     });

@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 final class Asks {
     private final Catalog catalog;
     private final String skuPrefix;
-    private final Ascii text = new Ascii();
 
     Asks(Catalog catalog, int part) {
         this.catalog = catalog;
@@ -20,9 +19,8 @@ final class Asks {
     }
 
     Ask checkout(int shopper, int merchant, int first, int lines, long total) {
-        String body = basket(merchant, first, lines).add(",\"expected_total\":").toString();
-        Request.Builder record = record(shopper, merchant).setProduct(first).setLines(lines);
-        return ask(Kind.CHECKOUT, shopper, "POST", "/v1/checkouts", body, record.setAmount(total));
+        Request.Builder record = record(shopper, merchant).setAmount(total);
+        return withBasket(Kind.CHECKOUT, "/v1/checkouts", first, lines, ",\"expected_total\":", record);
     }
 
     /** Buys one of a product that need not be in the catalog proper. */
@@ -39,14 +37,7 @@ final class Asks {
     }
 
     Ask quote(int shopper, int merchant, int first, int lines) {
-        String body = basket(merchant, first, lines).add('}').toString();
-        return ask(
-                Kind.QUOTE,
-                shopper,
-                "POST",
-                "/v1/quotes",
-                body,
-                record(shopper, merchant).setProduct(first).setLines(lines));
+        return withBasket(Kind.QUOTE, "/v1/quotes", first, lines, "}", record(shopper, merchant));
     }
 
     Ask cartAdd(int shopper, int product, int quantity) {
@@ -119,14 +110,19 @@ final class Asks {
         return sku.startsWith(skuPrefix) ? Names.number(sku, skuPrefix.length()) : -1;
     }
 
-    private Ascii basket(int merchant, int first, int lines) {
-        text.clear().add("{\"merchant\":\"").add(Names.id(merchant)).add("\",\"items\":[");
-        for (int line = 0; line < lines; line++) {
-            int product = catalog.product(first, line);
+    void writeBasket(Request.Builder record, Ascii text) {
+        text.add("{\"merchant\":\"").add(Names.id(record.getCounterpart())).add("\",\"items\":[");
+        for (int line = 0; line < record.getLines(); line++) {
+            int product = catalog.product(record.getProduct(), line);
             text.add(line == 0 ? "{\"sku\":\"" : ",{\"sku\":\"").add(skuPrefix).decimal(product);
             text.add("\",\"quantity\":").decimal(Catalog.quantity(product)).add('}');
         }
-        return text.add(']');
+        text.add(']');
+    }
+
+    private static Ask withBasket(Kind kind, String path, int first, int lines, String rest, Request.Builder record) {
+        record.setKind(kind.ordinal()).setProduct(first).setLines(lines);
+        return new Ask(kind, record.getShopper(), "POST", path, true, rest, record);
     }
 
     private static Request.Builder record(int shopper, int counterpart) {
@@ -134,7 +130,7 @@ final class Asks {
     }
 
     private static Ask ask(Kind kind, int caller, String method, String path, String body, Request.Builder record) {
-        return new Ask(kind, caller, method, path, body, record.setKind(kind.ordinal()));
+        return new Ask(kind, caller, method, path, false, body, record.setKind(kind.ordinal()));
     }
 
     /** A place in a list, and the sequence number of the event before it. */

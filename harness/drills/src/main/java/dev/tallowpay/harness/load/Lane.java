@@ -1,5 +1,6 @@
 package dev.tallowpay.harness.load;
 
+import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Catalog;
 import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.HistoryWriter;
@@ -49,6 +50,9 @@ final class Lane {
     final Wording wording;
     final Bodies bodies;
 
+    /** For whichever attempt is ending. */
+    final Attempt.Builder attemptRecord = Attempt.newBuilder();
+
     /** For choices that depend on what the cluster answers, and so cannot be the same in every run. */
     final SplittableRandom random;
 
@@ -72,7 +76,7 @@ final class Lane {
         history = new HistoryWriter(world.settings().part(), index);
         asks = new Asks(world.catalog(), world.part());
         random = seeded(-1);
-        wording = new Wording(world.target().tokenKey());
+        wording = new Wording(asks, world.target().tokenKey());
         bodies = new Bodies(asks);
         nextRequestId = Names.firstRequestId(world.part(), index);
         int maxConnections =

@@ -40,10 +40,15 @@ final class Send extends Timers.Timer implements Exchange {
     private final Call call;
     private final Lane lane;
     private final int gateway;
-    private final Attempt.Builder record = Attempt.newBuilder();
     private Waiting waiting = Waiting.TO_LEAVE;
     private long leftAt;
     private long timeoutAt;
+    private long endedAt;
+    private int number;
+    private int budgetMillis;
+    private int port;
+    private int heldMicros;
+    private int backMicros;
     private Runnable abandon = () -> {};
     private Lane.@Nullable Flush flush;
     private @Nullable Answer answer;
@@ -91,14 +96,9 @@ final class Send extends Timers.Timer implements Exchange {
         this.abandon = abandon;
         leftAt = System.nanoTime();
         flush = lane.nextFlush();
-        long budgetMillis = call.retrying.budgetMillis(leftAt);
-        record.setNumber(call.departed())
-                .setPlannedUs((plannedAt - call.plannedAt) / 1_000)
-                .setWaitUs((leftAt - plannedAt) / 1_000)
-                .setBudgetMs((int) budgetMillis)
-                .setGateway(gateway)
-                .setPort(lane.world.target().faultyLink() ? port : 0)
-                .setAltered(reason == Reason.ALTERED);
+        budgetMillis = (int) call.retrying.budgetMillis(leftAt);
+        number = call.departed();
+        this.port = port;
         // The device's timer covers its own link both ways; this one covers only what lies between.
         timeoutAt = leftAt
                 + call.retrying.timeoutNanos(leftAt)
@@ -111,8 +111,8 @@ final class Send extends Timers.Timer implements Exchange {
         }
         Ask ask = call.ask;
         long id = ask.record().getId();
-        Outgoing request = lane.wording.request(ask, id, record.getAltered(), trace(budgetMillis));
-        request.header(Header.X_REQUEST_ID).add('k').decimal(id).add('.').decimal(record.getNumber());
+        Outgoing request = lane.wording.request(ask, id, reason == Reason.ALTERED, trace());
+        request.header(Header.X_REQUEST_ID).add('k').decimal(id).add('.').decimal(number);
         if (reason == Reason.CLIENT) {
             call.retrying.addHeaders(request, leftAt);
         } else {
@@ -121,7 +121,7 @@ final class Send extends Timers.Timer implements Exchange {
         return request;
     }
 
-    private Trace trace(long budgetMillis) {
+    private Trace trace() {
         long id = call.ask.record().getId();
         var clock = lane.world.settings().clock();
         return call.ask.record().getCounted()
@@ -134,14 +134,18 @@ final class Send extends Timers.Timer implements Exchange {
         long now = reading.at();
         ended(now);
         answer = received;
-        int speed = link().readBytesPerSecond();
-        long onLink = link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
-        record.setLinkUs(onLink / 1_000).setBackUs(reading.onTheLinkNanos() / 1_000);
+        backMicros = (int) (reading.onTheLinkNanos() / 1_000);
+        long onLink = nanosOnLink(received);
         if (onLink == 0) {
             arrive(now);
         } else {
             await(Waiting.TO_ARRIVE, now + onLink);
         }
+    }
+
+    private long nanosOnLink(Answer received) {
+        int speed = link().readBytesPerSecond();
+        return link().latency().toNanos() + (speed == 0 ? 0 : SECONDS.toNanos(received.body().length) / speed);
     }
 
     @Override
@@ -152,7 +156,7 @@ final class Send extends Timers.Timer implements Exchange {
     private void unanswered(boolean timedOut) {
         long now = System.nanoTime();
         ended(now);
-        call.unanswered(this, record.build(), timedOut ? -1 : now - leftAt, now);
+        call.unanswered(this, record().build(), timedOut ? -1 : now - leftAt, now);
     }
 
     @Override
@@ -163,13 +167,31 @@ final class Send extends Timers.Timer implements Exchange {
 
     private void ended(long now) {
         cancel();
+        endedAt = now;
         long flushedAt = Objects.requireNonNull(flush).at;
-        record.setTookUs((now - leftAt) / 1_000).setHeldUs(flushedAt == 0 ? 0 : (flushedAt - leftAt) / 1_000);
+        heldMicros = flushedAt == 0 ? 0 : (int) ((flushedAt - leftAt) / 1_000);
+    }
+
+    /** Made only now: in a stall, hundreds of thousands of attempts wait, and the collector copies all that they keep. */
+    private Attempt.Builder record() {
+        return lane.attemptRecord
+                .clear()
+                .setNumber(number)
+                .setPlannedUs((plannedAt - call.plannedAt) / 1_000)
+                .setWaitUs((leftAt - plannedAt) / 1_000)
+                .setBudgetMs(budgetMillis)
+                .setGateway(gateway)
+                .setPort(lane.world.target().faultyLink() ? port : 0)
+                .setAltered(reason == Reason.ALTERED)
+                .setTookUs((endedAt - leftAt) / 1_000)
+                .setHeldUs(heldMicros);
     }
 
     private void arrive(long now) {
         Answer received = Objects.requireNonNull(answer);
-        record.setStatus(received.status())
+        Attempt.Builder record = record().setLinkUs(nanosOnLink(received) / 1_000)
+                .setBackUs(backMicros)
+                .setStatus(received.status())
                 .setOutcome(Body.said(Objects.requireNonNullElse(received.outcome(), "")))
                 .setHintMs(received.retryAfterS() > 0 ? received.retryAfterMs() : 0)
                 .setBooked(received.ticket() != null)
@@ -177,12 +199,12 @@ final class Send extends Timers.Timer implements Exchange {
         Body body = lane.bodies.read(received, call.ask);
         record.setProblem(body.problem);
         if (!received.saysComeBack()) {
-            note(body, received.body());
+            note(record, body, received.body());
         }
         call.answered(this, record.build(), received, body, now);
     }
 
-    private void note(Body body, byte[] bytes) {
+    private void note(Attempt.Builder record, Body body, byte[] bytes) {
         Kind kind = call.ask.kind();
         record.setAmount(kind == Kind.KEY_POLL ? body.state.getNumber() : body.amount);
         if (!body.orderId.isEmpty()) {

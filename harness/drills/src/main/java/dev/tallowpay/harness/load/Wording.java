@@ -11,14 +11,20 @@ import java.util.UUID;
 final class Wording {
     private final Outgoing request = new Outgoing();
     private final Tokens tokens;
+    private final Asks asks;
 
-    Wording(byte[] tokenKey) {
+    Wording(Asks asks, byte[] tokenKey) {
+        this.asks = asks;
         tokens = new Tokens(tokenKey);
     }
 
     /** The result is valid until the next call. An altered body is a different request under the same key. */
     Outgoing request(Ask ask, long id, boolean altered, Trace trace) {
-        Ascii body = request.begin(ask.method(), ask.path()).add(ask.bodyStart());
+        Ascii body = request.begin(ask.method(), ask.path());
+        if (ask.basket()) {
+            asks.writeBasket(ask.record(), body);
+        }
+        body.add(ask.bodyStart());
         if (ask.alterable()) {
             body.decimal(ask.record().getAmount() + (altered ? 1 : 0)).add('}');
         }

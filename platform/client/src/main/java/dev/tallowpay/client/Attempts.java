@@ -16,9 +16,6 @@ import javax.net.ssl.SSLHandshakeException;
 
 /** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
 final class Attempts<T> {
-    /** A gateway that wakes from a pause this long hangs up on most of the handshakes that waited for it. */
-    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private final Gateways gateways;
     private final Request<T> request;
     private final Intention intention;
@@ -148,7 +145,7 @@ final class Attempts<T> {
     private void onFailure(Throwable failure, boolean calledOff, long tookNanos, CompletableFuture<Survey> early) {
         int failed = intention.gateway();
         Problem problem = new Problem(0, "no_answer", gateways.url(failed, "") + ": " + failure, null);
-        if (calledOff || (failure instanceof SSLHandshakeException && tookNanos > PAUSE_NANOS && !intention.paced())) {
+        if (calledOff || (failure instanceof SSLHandshakeException && intention.isLateToBreakOff(tookNanos))) {
             next(intention.connectedLate(System.nanoTime()), problem);
         } else if (failure instanceof HttpConnectTimeoutException) {
             // A survey begun only now could find a network that has just healed, and send everybody in at once.

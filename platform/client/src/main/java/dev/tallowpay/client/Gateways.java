@@ -2,7 +2,6 @@ package dev.tallowpay.client;
 
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +14,6 @@ import java.util.random.RandomGenerator;
 
 /** What the calls of one client share: connections, the gateway to try first, and checks in progress. Thread-safe. */
 final class Gateways {
-    /** Shorter than TCP's second retransmission, since another gateway is a better bet by then. */
-    private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1_500);
-
-    /** Moving now and then is what gives a restarted gateway its share of callers back. */
-    private static final long HOME_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(2);
-
     final ClientSettings settings;
     final HttpClient http;
     final Supplier<RandomGenerator> random;
@@ -39,8 +32,9 @@ final class Gateways {
     Gateways(ClientSettings settings, Supplier<RandomGenerator> random) {
         this.settings = settings;
         this.random = random;
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().connectTimeout(CONNECT_TIMEOUT).executor(threads);
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .connectTimeout(Intention.CONNECT_TIMEOUT)
+                .executor(threads);
         if (settings.tls() != null) {
             builder.sslContext(settings.tls());
         }
@@ -62,7 +56,7 @@ final class Gateways {
     synchronized int home(long now) {
         if (now - homeUntil >= 0) {
             home = random.get().nextInt(size());
-            homeUntil = now + HOME_LIFETIME_NANOS;
+            homeUntil = now + Intention.HOME_LIFETIME_NANOS;
         }
         return home;
     }

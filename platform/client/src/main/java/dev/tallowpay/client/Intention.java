@@ -3,6 +3,7 @@ package dev.tallowpay.client;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.WaitQueue;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class Intention {
     /** The {@code code} of a problem that is reported with {@link #refusedUnread}. */
     public static final String UNREAD = "unread";
+
+    /** For TCP and TLS together. Shorter than TCP's second retransmission, since another gateway is a better bet by then. */
+    public static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1_500);
+
+    /** How long a device keeps to one gateway. Moving now and then is what gives a restarted one its share of callers back. */
+    public static final long HOME_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** A gateway that wakes from a pause this long hangs up on most of the handshakes that waited for it. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Just short of TCP's first retransmission. A connection that took longer has waited for something to heal. */
     private static final long LATE_CONNECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(950);
@@ -266,8 +276,9 @@ public final class Intention {
         return !paced && connectNanos > LATE_CONNECTION_NANOS;
     }
 
-    boolean paced() {
-        return paced;
+    /** The same, of a TLS handshake that broke off after so long. An earlier end is reported with {@link #unreachable}. */
+    public boolean isLateToBreakOff(long connectNanos) {
+        return !paced && connectNanos > PAUSE_NANOS;
     }
 
     /**

@@ -36,6 +36,10 @@ final class Call extends Timers.Timer {
     @Nullable
     Body answer;
 
+    /** If the attempts go over a connection of its own. */
+    @Nullable
+    Device device;
+
     /** Whether any attempt of a write ended unknown. */
     boolean doubted;
 
@@ -128,6 +132,12 @@ final class Call extends Timers.Timer {
         if (send.reason == Reason.CLIENT) {
             next(retrying.unreachable(now));
         }
+        release();
+    }
+
+    /** The client's attempt got no connection that it could use. */
+    void unsent(boolean again) {
+        next(again);
         release();
     }
 

@@ -49,7 +49,9 @@ final class Callers {
         Retrying retrying = spell.counted
                 ? crowd.retrying(lane, device, ask.kind().write(), plannedAt)
                 : RuledRetrying.never(lane, crowd.population, crowd.home(lane, device), plannedAt);
-        new Call(spell, ask, crowd.population, retrying, extra, new Ending(this, device, whenDone)).fire();
+        Call call = new Call(spell, ask, crowd.population, retrying, extra, new Ending(this, device, whenDone));
+        call.device = spell.counted ? crowd.device(lane, device) : null;
+        call.fire();
     }
 
     /** No lambda: under the generator's compiler flags, one that captures is made by a call into the JVM. */

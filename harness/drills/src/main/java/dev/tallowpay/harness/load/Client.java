@@ -9,10 +9,11 @@ public sealed interface Client {
      * Our client library, or the device side of a comparison policy when the run has one.
      *
      * @param surveys whether it checks a few other gateways while an answer is overdue, as it does by default
+     * @param ownConnection whether each device holds a real connection, or all share a few
      */
-    record Ours(boolean surveys) implements Client {
+    record Ours(boolean surveys, boolean ownConnection) implements Client {
         public Ours() {
-            this(true);
+            this(true, false);
         }
     }
 

@@ -18,6 +18,7 @@ final class Crowd {
     private final int stride;
     private final @Nullable RetryRule comparison;
     private final short[] homes;
+    private final @Nullable Device[] devices;
     private int balancerTurn;
 
     Crowd(World world, int lane, Population population, int firstShopper) {
@@ -31,6 +32,37 @@ final class Crowd {
         comparison = rules == null ? null : rules.apply(size);
         homes = new short[population.link().sticky() ? size : 0];
         Arrays.fill(homes, NO_HOME);
+        devices = new Device[population.ownConnection() ? size : 0];
+    }
+
+    /** Null unless it has a connection of its own. */
+    @Nullable
+    Device device(Lane lane, int index) {
+        if (devices.length == 0) {
+            return null;
+        }
+        if (devices[index] == null) {
+            devices[index] = new Device(lane, System.nanoTime());
+        }
+        return devices[index];
+    }
+
+    /** Connects the devices one by one, over so many nanoseconds. */
+    Source connecting(Lane lane, long from, long nanos) {
+        return new Source() {
+            private int next;
+
+            @Override
+            public void advance(long now) {
+                for (; next < size && now - from >= (double) nanos * next / size; next++) {
+                    if (devices[next] == null) {
+                        Device device = new Device(lane, now);
+                        devices[next] = device;
+                        device.connectionTo(device.home(now));
+                    }
+                }
+            }
+        };
     }
 
     /** The share of the population's traffic that falls to this lane. */
@@ -70,6 +102,10 @@ final class Crowd {
     }
 
     int home(Lane lane, int device) {
+        Device connected = device(lane, device);
+        if (connected != null) {
+            return connected.home(System.nanoTime());
+        }
         boolean known = homes.length > 0 && homes[device] != NO_HOME;
         return known ? homes[device] : lane.homeGateway(lane.random.nextDouble());
     }

@@ -14,7 +14,8 @@ final class Greeting extends Timers.Timer {
 
     void start(long now) {
         call.lane.timers.set(this, now + Survey.REPLY_WITHIN_NANOS);
-        call.lane.gateway(call.retrying.gateway()).askForRoom(room -> end(room ? Welcome.ROOM : Welcome.NO_ROOM));
+        new Knocking(call.lane, call.device != null)
+                .askForRoom(call.retrying.gateway(), room -> end(room ? Welcome.ROOM : Welcome.NO_ROOM));
     }
 
     @Override

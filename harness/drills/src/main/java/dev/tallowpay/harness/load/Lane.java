@@ -8,6 +8,7 @@ import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.load.http.Dialer;
 import dev.tallowpay.harness.load.http.Gateway;
 import dev.tallowpay.harness.load.http.Inbox;
+import dev.tallowpay.harness.load.http.Switchboard;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class Lane {
     final Asks asks;
     final Wording wording;
     final Bodies bodies;
+    final Switchboard switchboard;
 
     /** For whichever attempt is ending. */
     final Attempt.Builder attemptRecord = Attempt.newBuilder();
@@ -78,6 +80,7 @@ final class Lane {
         random = seeded(-1);
         wording = new Wording(asks, world.target().tokenKey());
         bodies = new Bodies(asks);
+        switchboard = new Switchboard(loop, inbox, world.target().gateways());
         nextRequestId = Names.firstRequestId(world.part(), index);
         int maxConnections =
                 Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
@@ -135,6 +138,7 @@ final class Lane {
         for (Gateway gateway : gateways) {
             gateway.flush(now);
         }
+        switchboard.flush(now);
         nextFlush.at = System.nanoTime();
         nextFlush = new Flush();
         if (link != null) {

@@ -43,6 +43,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Lanes lanes;
     private final TrialLoad trials;
     private Played played;
+    private OwnConnections.Summary connections = OwnConnections.Summary.NONE;
     private volatile @Nullable Session running;
     private boolean closed;
 
@@ -96,8 +97,17 @@ public final class LoadGenerator implements AutoCloseable {
      */
     public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
         trials.end();
-        Workload workload = world.workload();
         long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
+        try (OwnConnections own = new OwnConnections(world, lanes)) {
+            own.open(startAt);
+            play(startAt, holdOn, own);
+            connections = own.summary();
+        }
+    }
+
+    private void play(long startAt, BooleanSupplier holdOn, OwnConnections own)
+            throws IOException, InterruptedException {
+        Workload workload = world.workload();
         long endAt = startAt + workload.duration().toNanos();
         long cpuBefore = loopCpuNanos();
         Session session = new Session(lanes, true, startAt, endAt);
@@ -108,6 +118,8 @@ public final class LoadGenerator implements AutoCloseable {
             session.play(i, arrivals, new Span(from, startAt, startAt, Span.climb(from, startAt)), 1);
             session.play(i, arrivals, new Span(startAt, Long.MAX_VALUE, startAt, _ -> 1), 0);
         }
+        watch(startAt);
+        own.reachedZero();
         // One machine cannot see when another's retries have drained, so among several all wait out the patience.
         watch(endAt + (world.settings().parts() > 1 ? longestPatience().toNanos() : 0));
         while (holdOn.getAsBoolean() || session.sum(spell -> spell.openInSpan) > 0) {
@@ -174,12 +186,18 @@ public final class LoadGenerator implements AutoCloseable {
                                 .map(LoadGenerator::info)
                                 .toList(),
                         entries,
-                        world.dialer().mostOpen(),
+                        world.dialer().mostOpen() + connections.mostHeld(),
                         played.loopCpuS(),
                         played.attempts(),
-                        played.lag(),
+                        worse(played.lag(), connections.lag()),
                         failure,
-                        world.dialer().shortage()));
+                        connections.shortage() != null
+                                ? connections.shortage()
+                                : world.dialer().shortage()));
+    }
+
+    private static Lag worse(Lag one, Lag other) {
+        return new Lag(Math.max(one.percentile99Ms(), other.percentile99Ms()), Math.max(one.maxMs(), other.maxMs()));
     }
 
     private static StreamInfo info(Stream stream) {

@@ -7,17 +7,18 @@ import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
+import dev.tallowpay.harness.load.http.OwnConnection.Dial;
 
 /** Carries out what the client library decides. There is no retry logic here. */
 final class OurRetrying implements Retrying {
     private final Lane lane;
-    private final boolean surveys;
+    private final Client.Ours client;
     private final Intention intention;
     private Survey survey = Survey.NONE;
 
     OurRetrying(Lane lane, Caller caller, Client.Ours client, boolean write, long now) {
         this.lane = lane;
-        surveys = client.surveys();
+        this.client = client;
         intention = new Intention(
                 write,
                 caller.gateways(),
@@ -59,7 +60,7 @@ final class OurRetrying implements Retrying {
     /** An attempt that expects to wait is surveyed only for its timeout. The client does so after it, and this just before. */
     @Override
     public long overdueNanos(long now) {
-        if (!surveys) {
+        if (!client.surveys()) {
             return Long.MAX_VALUE;
         }
         return intention.expectsToWait(now)
@@ -69,11 +70,23 @@ final class OurRetrying implements Retrying {
 
     @Override
     public void overdue(long now) {
+        survey = Survey.NONE;
+        if (!client.ownConnection()) {
+            survey(now);
+        } else if (client.surveys()) {
+            // Each check costs a handshake, so the others are spared while the device's own gateway replies.
+            Timers.Timer silent = Timers.of(() -> survey(System.nanoTime()));
+            lane.timers.set(silent, now + Survey.REPLY_WITHIN_NANOS);
+            new Knocking(lane, true).ping(intention.gateway(), silent::cancel);
+        }
+    }
+
+    private void survey(long now) {
         Survey begun = intention.survey(lane.random);
         survey = begun;
         for (int i = 0; i < begun.size(); i++) {
             int witness = i;
-            lane.gateway(begun.witness(witness)).ping(() -> {
+            new Knocking(lane, client.ownConnection()).ping(begun.witness(witness), () -> {
                 if (System.nanoTime() - now <= Survey.REPLY_WITHIN_NANOS) {
                     begun.replied(witness);
                 }
@@ -115,5 +128,20 @@ final class OurRetrying implements Retrying {
     @Override
     public boolean unreachable(long now) {
         return intention.unreachable(now, lane.random);
+    }
+
+    @Override
+    public boolean isLate(long tookNanos) {
+        return intention.isLate(tookNanos);
+    }
+
+    @Override
+    public boolean dialFailed(Dial how, long tookNanos, long now) {
+        return switch (how) {
+            case OPENED -> intention.connectedLate(now);
+            case REFUSED -> unreachable(now);
+            case BROKEN_OFF -> intention.isLateToBreakOff(tookNanos) ? intention.connectedLate(now) : unreachable(now);
+            case TIMED_OUT -> intention.connectTimedOut(survey, now, lane.random);
+        };
     }
 }

@@ -17,6 +17,13 @@ public record Population(String name, int devices, Patience patience, Duration d
         Require.that(
                 link.latency().multipliedBy(2).compareTo(deadline) < 0,
                 "with this latency each way, no answer can arrive within the deadline");
+        Require.that(
+                !(client instanceof Client.Ours ours && ours.ownConnection() && (link.sticky() || link.roundRobin())),
+                "a device with its own connection chooses its gateway as our client does; remove 'sticky' and 'round_robin'");
+    }
+
+    boolean ownConnection() {
+        return client instanceof Client.Ours ours && ours.ownConnection();
     }
 
     /** Devices that run our client library with its defaults. */

@@ -4,6 +4,7 @@ import dev.tallowpay.client.Outcome;
 import dev.tallowpay.client.Welcome;
 import dev.tallowpay.harness.load.http.Answer;
 import dev.tallowpay.harness.load.http.Outgoing;
+import dev.tallowpay.harness.load.http.OwnConnection.Dial;
 
 /** A client's decisions for one request. The reports return whether another attempt is due. */
 interface Retrying {
@@ -45,4 +46,14 @@ interface Retrying {
     }
 
     boolean unreachable(long now);
+
+    /** Whether a connection of the device's own that took so long to make must not carry the attempt. */
+    default boolean isLate(long tookNanos) {
+        return false;
+    }
+
+    /** Such a connection could not be made, or was late. */
+    default boolean dialFailed(Dial how, long tookNanos, long now) {
+        return unreachable(now);
+    }
 }

@@ -12,6 +12,7 @@ import dev.tallowpay.harness.load.http.Exchange;
 import dev.tallowpay.harness.load.http.Inbox;
 import dev.tallowpay.harness.load.http.Outgoing;
 import dev.tallowpay.harness.load.http.Outgoing.Header;
+import dev.tallowpay.harness.load.http.OwnConnection;
 import dev.tallowpay.policies.record.TraceStamp;
 import dev.tallowpay.rpc.Trace;
 import java.util.Objects;
@@ -73,7 +74,9 @@ final class Send extends Timers.Timer implements Exchange {
     void fire() {
         switch (waiting) {
             case TO_LEAVE -> {
-                if (call.population.client() instanceof Client.Foreign foreign && foreign.reconnects()) {
+                if (call.device != null && reason == Reason.CLIENT) {
+                    leaveOn(call.device.connectionTo(gateway));
+                } else if (call.population.client() instanceof Client.Foreign foreign && foreign.reconnects()) {
                     lane.gateway(gateway).sendAlone(this);
                 } else {
                     lane.gateway(gateway).send(this);
@@ -88,6 +91,14 @@ final class Send extends Timers.Timer implements Exchange {
                 unanswered(true);
             }
             case TO_ARRIVE -> arrive(System.nanoTime());
+        }
+    }
+
+    private void leaveOn(OwnConnection connection) {
+        if (connection.dialing()) {
+            new Connecting(call, this, connection).start();
+        } else {
+            connection.send(this);
         }
     }
 

@@ -52,8 +52,11 @@ final class Session {
     }
 
     Lag lag() throws IOException, InterruptedException {
-        Histogram lag = merged(spell -> spell.lagMicros);
-        return new Lag(lag.getValueAtPercentile(99) / 1e3, lag.getMaxValue() / 1e3);
+        return lagOf(merged(spell -> spell.lagMicros));
+    }
+
+    static Lag lagOf(Histogram micros) {
+        return new Lag(micros.getValueAtPercentile(99) / 1e3, micros.getMaxValue() / 1e3);
     }
 
     void stop() throws IOException, InterruptedException {

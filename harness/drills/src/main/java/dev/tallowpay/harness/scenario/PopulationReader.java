@@ -33,6 +33,7 @@ final class PopulationReader {
                 "patience",
                 "deadline",
                 "surveys",
+                "own_connection",
                 "foreign",
                 "latency",
                 "read_bytes_per_s",
@@ -41,6 +42,9 @@ final class PopulationReader {
                 "round_robin");
         if (fields.map().has("foreign") && fields.map().has("surveys")) {
             throw fields.map().required("surveys").error("only our own client surveys gateways");
+        }
+        if (fields.map().has("foreign") && fields.map().has("own_connection")) {
+            throw fields.map().required("own_connection").error("only our own client can have one; see 'reconnects'");
         }
         return fields.build(() -> new Population(
                 name,
@@ -53,7 +57,8 @@ final class PopulationReader {
                 fields.map()
                         .optional("foreign")
                         .map(PopulationReader::foreign)
-                        .orElseGet(() -> new Client.Ours(fields.flag("surveys", true))),
+                        .orElseGet(() ->
+                                new Client.Ours(fields.flag("surveys", true), fields.flag("own_connection", false))),
                 new Link(
                         fields.time("latency", Link.IDEAL.latency()),
                         fields.count("read_bytes_per_s", Link.IDEAL.readBytesPerSecond()),

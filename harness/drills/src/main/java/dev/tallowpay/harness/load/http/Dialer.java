@@ -53,13 +53,17 @@ public final class Dialer {
     }
 
     private static SslContext context(@Nullable Path trustedCertificate, String protocol) throws SSLException {
-        SslContextBuilder builder = SslContextBuilder.forClient()
+        SslContextBuilder builder = offering(protocol);
+        return (trustedCertificate == null ? builder : builder.trustManager(trustedCertificate.toFile())).build();
+    }
+
+    static SslContextBuilder offering(String protocol) {
+        return SslContextBuilder.forClient()
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         Protocol.ALPN,
                         SelectorFailureBehavior.NO_ADVERTISE,
                         SelectedListenerFailureBehavior.ACCEPT,
                         protocol));
-        return (trustedCertificate == null ? builder : builder.trustManager(trustedCertificate.toFile())).build();
     }
 
     static int localPort(Channel channel) {

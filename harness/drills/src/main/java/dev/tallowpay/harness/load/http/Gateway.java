@@ -176,8 +176,12 @@ public final class Gateway {
         dialedAt = now;
         boolean replacing = current != null && current.open();
         Http2Connection connection = new Http2Connection(address.url(), inbox);
-        ChannelFuture dial =
-                dialer.dial(loop, address, true, replacing ? REPLACEMENT_DIAL_MILLIS : FIRST_DIAL_MILLIS, connection);
+        ChannelFuture dial = dialer.dial(
+                loop,
+                address,
+                true,
+                replacing ? REPLACEMENT_DIAL_MILLIS : FIRST_DIAL_MILLIS,
+                new SocketWire(connection));
         // Netty tells a dial's listeners before it tells the connection's handlers.
         dial.addListener(_ -> loop.execute(() -> dialed(connection, dial)));
     }

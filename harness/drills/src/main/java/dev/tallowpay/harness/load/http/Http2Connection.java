@@ -5,17 +5,15 @@ import dev.tallowpay.gateway.http2.Frames;
 import dev.tallowpay.gateway.http2.HeaderDecoder;
 import dev.tallowpay.overload.RetryPlan;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.collection.IntObjectHashMap;
-import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.util.ArrayDeque;
@@ -24,8 +22,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client's side of one HTTP/2 connection, without Netty's objects for each stream. */
-final class Http2Connection extends ChannelInboundHandlerAdapter {
+/** The client's side of one HTTP/2 connection, without Netty's objects for each stream. It holds no buffer while it is idle. */
+final class Http2Connection {
     private static final System.Logger LOG = System.getLogger(Http2Connection.class.getName());
 
     private static final long QUIET_NANOS = 250_000_000;
@@ -37,6 +35,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
      */
     private static final int MAX_UNHEARD_BYTES = 48 * 1024;
 
+    private static final int FIRST_BUFFER_BYTES = 2 * 1024;
     private static final int FLUSH_BYTES = 16 * 1024;
     private static final int MAX_BODY_BYTES = 8 * 1024;
     private static final int STREAMS_BEFORE_SETTINGS = 1_000;
@@ -47,13 +46,13 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     private final Http2Frames frames;
     private final HeaderDecoder decoder = new HeaderDecoder();
     private final Listener listener = new Listener();
-    private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
-    private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>();
-    private final ArrayDeque<Consumer<Boolean>> questions = new ArrayDeque<>();
-    private final ByteBuf out = Unpooled.buffer(1024);
+    private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>(2);
+    private final ArrayDeque<List<Runnable>> pings = new ArrayDeque<>(0);
+    private final ArrayDeque<Consumer<Boolean>> questions = new ArrayDeque<>(0);
+    private @Nullable ByteBuf out;
     private ByteBuf in = Unpooled.EMPTY_BUFFER;
     private Inbox.Reading reading = new Inbox.Reading(0, 0);
-    private @Nullable Channel channel;
+    private @Nullable Wire wire;
     private int port;
     private boolean leaving;
     private int nextStream = 1;
@@ -67,11 +66,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     Http2Connection(URI url, Inbox inbox) {
         this.inbox = inbox;
         frames = new Http2Frames(url);
-        Http2Frames.preface(out);
     }
 
     boolean open() {
-        return channel != null && !leaving;
+        return wire != null && !leaving;
     }
 
     boolean canSend() {
@@ -100,6 +98,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         leaving = nextStream >= LAST_STREAM;
         streams.put(stream.id, stream);
         Outgoing request = exchange.depart(port, stream);
+        ByteBuf out = out();
         int before = out.writerIndex();
         frames.request(out, stream.id, request);
         sendWindow -= request.body.length();
@@ -111,7 +110,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
     void ping(List<Runnable> onReply, long now) {
         pings.add(onReply);
-        Frames.ping(out, false, 0);
+        Frames.ping(out(), false, 0);
         expectReply(Http2CodecUtil.FRAME_HEADER_LENGTH + Long.BYTES, now);
     }
 
@@ -119,6 +118,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         questions.add(onReply);
         Http2Settings question = new Http2Settings();
         question.put(RetryPlan.ROOM_SETTING, Long.valueOf(1));
+        ByteBuf out = out();
         int before = out.writerIndex();
         Frames.settings(out, question);
         expectReply(out.writerIndex() - before, now);
@@ -134,43 +134,77 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
     /** Writes what has gathered, and returns whether the connection is still of use. */
     boolean flush(long now) {
-        Channel socket = channel;
-        if (socket == null) {
+        Wire open = wire;
+        if (open == null) {
             return false;
         }
-        if (out.isReadable()) {
-            socket.writeAndFlush(
-                    socket.alloc().directBuffer(out.readableBytes()).writeBytes(out), socket.voidPromise());
-            out.clear();
+        ByteBuf gathered = out;
+        if (gathered != null) {
+            out = null;
+            open.write(gathered);
         }
         if (streams.isEmpty() && leaving) {
-            socket.close();
+            open.close();
         }
         return true;
     }
 
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-        channel = context.channel();
-        port = Dialer.localPort(channel);
+    /** Takes no more requests, and closes once the last has ended. */
+    void leave() {
+        leaving = true;
+        flushSoon();
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
+    private ByteBuf out() {
+        if (out == null) {
+            out = ByteBufAllocator.DEFAULT.directBuffer(FIRST_BUFFER_BYTES);
+            flushSoon();
+        }
+        return out;
+    }
+
+    private void flushSoon() {
+        if (wire != null) {
+            wire.flushSoon();
+        }
+    }
+
+    void opened(Wire onto, int localPort) {
+        wire = onto;
+        port = localPort;
+        Http2Frames.preface(out());
+    }
+
+    /** Takes over the buffer. */
+    void received(ByteBuf bytes) {
         Inbox.Reading now = inbox.reading();
-        inbox.add(now.at(), () -> decode(context, (ByteBuf) bytes, now));
+        inbox.add(now.at(), new Decoding(this, bytes, now));
     }
 
-    private void decode(ChannelHandlerContext context, ByteBuf bytes, Inbox.Reading of) {
+    /** No lambda: under the generator's compiler flags, one that captures is made by a call into the JVM. */
+    private record Decoding(Http2Connection connection, ByteBuf bytes, Inbox.Reading reading) implements Runnable {
+        @Override
+        public void run() {
+            connection.decode(bytes, reading);
+        }
+    }
+
+    private void decode(ByteBuf bytes, Inbox.Reading of) {
         reading = of;
         // Not at the read: a request sent ahead of our reply to a PING would be taken for part of an old backlog.
         unheardBytes = 0;
-        in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), in, bytes);
+        in = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, in, bytes);
         try {
             FrameReader.read(in, listener);
         } catch (Http2Exception e) {
             in.skipBytes(in.readableBytes());
-            exceptionCaught(context, e);
+            LOG.log(Level.WARNING, "closing a connection", e);
+            if (wire != null) {
+                wire.close();
+            }
+        }
+        if (leaving) {
+            flushSoon();
         }
         if (in.isReadable()) {
             in.discardSomeReadBytes();
@@ -180,22 +214,16 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        channel = null;
+    void closed() {
+        wire = null;
         inbox.add(System.nanoTime(), () -> {
             in.release();
+            ReferenceCountUtil.release(out);
+            out = null;
             List<Stream> cut = List.copyOf(streams.values());
             streams.clear();
             cut.forEach(stream -> stream.exchange.lost());
         });
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // Resets are what faults do. Anything else is a bug at one end or the other.
-        LOG.log(cause instanceof IOException ? Level.DEBUG : Level.WARNING, "closing a connection", cause);
-        context.close();
     }
 
     private final class Stream implements Runnable {
@@ -215,7 +243,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         @Override
         public void run() {
             if (streams.remove(id) != null) {
-                Frames.reset(out, id, Http2Error.CANCEL);
+                Frames.reset(out(), id, Http2Error.CANCEL);
             }
         }
 
@@ -248,7 +276,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         public void onData(int id, ByteBuf data, int windowBytes, boolean last) {
             receivedBytes += windowBytes;
             if (receivedBytes > Http2Frames.RECEIVE_WINDOW / 2) {
-                Frames.windowUpdate(out, receivedBytes);
+                Frames.windowUpdate(out(), receivedBytes);
                 receivedBytes = 0;
             }
             Stream stream = streams.get(id);
@@ -276,7 +304,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
             if (limit != null) {
                 maxStreams = limit;
             }
-            Frames.settingsAck(out);
+            Frames.settingsAck(out());
             Long room = settings.get(RetryPlan.ROOM_SETTING);
             if (room != null && !questions.isEmpty()) {
                 questions.remove().accept(room != 0);
@@ -294,7 +322,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         @Override
         public void onPing(long data, boolean ack) {
             if (!ack) {
-                Frames.ping(out, true, data);
+                Frames.ping(out(), true, data);
             } else if (!pings.isEmpty()) {
                 pings.remove().forEach(Runnable::run);
             }

@@ -32,9 +32,9 @@ final class Http2Frames {
     private static final int NAME_PREFIX = 0x0f;
     private static final int LENGTH_PREFIX = 0x7f;
 
-    /** Each write to a {@link ByteBuf} is checked at length, so a request is put together here first. */
-    private final Ascii frames = new Ascii();
+    private static final Ascii NO_FRAMES = new Ascii();
 
+    private Ascii frames = NO_FRAMES;
     private final int scheme;
     private final String authority;
 
@@ -56,7 +56,7 @@ final class Http2Frames {
 
     void request(ByteBuf out, int stream, Outgoing request) {
         int bodyBytes = request.body.length();
-        frames.clear();
+        frames = request.scratch.clear();
         head(0, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS | (bodyBytes == 0 ? Http2Flags.END_STREAM : 0), stream);
         field(METHOD, request.method);
         frames.add(INDEXED | scheme);

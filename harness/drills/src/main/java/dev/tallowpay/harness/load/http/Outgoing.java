@@ -26,6 +26,9 @@ public final class Outgoing {
     /** The headers' values, end to end. */
     final Ascii values = new Ascii();
 
+    /** Each write to a buffer of Netty's is checked at length, so the frames are put together here first. */
+    final Ascii scratch = new Ascii();
+
     String method = "";
     String path = "";
     int headers;

@@ -1,0 +1,96 @@
+package dev.tallowpay.harness.load;
+
+import dev.tallowpay.harness.history.LoadLog.Lag;
+import dev.tallowpay.harness.load.http.HolderProcesses;
+import dev.tallowpay.harness.load.http.OwnConnection.Dial;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of the devices that each have their own, as seen from the thread that directs a run. */
+final class OwnConnections implements AutoCloseable {
+    /** What they came to. {@code shortage} is null unless some connection could not be tried. */
+    record Summary(long mostHeld, Lag lag, @Nullable String shortage) {
+        static final Summary NONE = new Summary(0, new Lag(0, 0), null);
+    }
+
+    private final World world;
+    private final Lanes lanes;
+    private final List<Lane> connected;
+    private long heldAtZero;
+
+    OwnConnections(World world, Lanes lanes) throws IOException, InterruptedException {
+        this.world = world;
+        this.lanes = lanes;
+        connected = lanes.each(lane -> lane).stream()
+                .filter(lane -> devices(lane) > 0)
+                .toList();
+    }
+
+    private int devices(Lane lane) {
+        return crowds(lane).stream().mapToInt(crowd -> crowd.size).sum();
+    }
+
+    private List<Crowd> crowds(Lane lane) {
+        return world.workload().populations().stream()
+                .filter(Population::ownConnection)
+                .map(lane::crowd)
+                .toList();
+    }
+
+    /** Devices connect during the first half of the time that is left until {@code zero}. */
+    void open(long zero) throws IOException, InterruptedException {
+        Target target = world.target();
+        HolderProcesses processes = HolderProcesses.withinLimits(target.gateways(), target.trustedCertificate());
+        for (Lane lane : connected) {
+            lane.switchboard.start(processes, devices(lane));
+        }
+        long from = System.nanoTime();
+        lanes.each(lane -> {
+            crowds(lane).forEach(crowd -> lane.play(crowd.connecting(lane, from, (zero - from) / 2)));
+            return lane;
+        });
+    }
+
+    /** What went before was the warm-up. */
+    void reachedZero() throws IOException, InterruptedException {
+        heldAtZero = lanes.sum(lane -> {
+            lane.switchboard.forgetCounts();
+            return lane.switchboard.held();
+        });
+    }
+
+    Summary summary() throws IOException, InterruptedException {
+        if (connected.isEmpty()) {
+            return Summary.NONE;
+        }
+        Histogram lagMicros = new Histogram(2);
+        lanes.each(lane -> lane.switchboard.lagMicros().copy()).forEach(lagMicros::add);
+        world.settings()
+                .notes()
+                .accept(
+                        "devices held %,d connections at time zero; since then %,d were made, %,d refused, %,d broken off and %,d timed out"
+                                .formatted(
+                                        heldAtZero,
+                                        dials(Dial.OPENED),
+                                        dials(Dial.REFUSED),
+                                        dials(Dial.BROKEN_OFF),
+                                        dials(Dial.TIMED_OUT)));
+        String shortage = lanes.each(lane -> Objects.requireNonNullElse(lane.switchboard.shortage(), "")).stream()
+                .filter(why -> !why.isEmpty())
+                .findFirst()
+                .orElse(null);
+        return new Summary(lanes.sum(lane -> lane.switchboard.mostHeld()), Session.lagOf(lagMicros), shortage);
+    }
+
+    private long dials(Dial how) throws IOException, InterruptedException {
+        return lanes.sum(lane -> lane.switchboard.dials(how));
+    }
+
+    @Override
+    public void close() {
+        connected.forEach(lane -> lane.switchboard.stop());
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tallowpay.harness.load.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+
+/** Puts an {@link Http2Connection} on a socket of this process. */
+final class SocketWire extends ChannelInboundHandlerAdapter {
+    private static final System.Logger LOG = System.getLogger(SocketWire.class.getName());
+
+    private record Open(Channel channel) implements Wire {
+        @Override
+        public void write(ByteBuf bytes) {
+            channel.writeAndFlush(bytes, channel.voidPromise());
+        }
+
+        @Override
+        public void close() {
+            channel.close();
+        }
+    }
+
+    private final Http2Connection connection;
+
+    SocketWire(Http2Connection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        connection.opened(new Open(context.channel()), Dialer.localPort(context.channel()));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        connection.received((ByteBuf) bytes);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connection.closed();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Resets are what faults do. Anything else is a bug at one end or the other.
+        LOG.log(cause instanceof IOException ? Level.DEBUG : Level.WARNING, "closing a connection", cause);
+        context.close();
+    }
+}

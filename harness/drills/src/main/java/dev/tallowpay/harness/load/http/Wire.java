@@ -1,0 +1,14 @@
+package dev.tallowpay.harness.load.http;
+
+import io.netty.buffer.ByteBuf;
+
+/** What carries the bytes of an {@link Http2Connection}. */
+interface Wire {
+    /** Takes over the buffer. */
+    void write(ByteBuf bytes);
+
+    void close();
+
+    /** The connection has something to do at its next flush. A wire whose connection is flushed in every tick need not care. */
+    default void flushSoon() {}
+}

@@ -62,12 +62,13 @@ public final class LoadGenerator implements AutoCloseable {
         // Machines deal devices out by lane, so they must agree on the number of lanes.
         int cores = Runtime.getRuntime().availableProcessors();
         int lanes = settings.parts() > 1 ? MAX_LANES / 2 : Math.clamp(cores / CORES_PER_LANE, 1, MAX_LANES);
+        HeapRoom.keepSmall();
         return new LoadGenerator(World.of(target, workload, settings, lanes));
     }
 
     /** Takes now the memory that the workload's highest rate will need. */
     public void reserveMemory() {
-        HeapWarmer.warmFor(world.workload().peakPerSecond() / world.settings().parts());
+        HeapRoom.reserveFor(world.workload().peakPerSecond() / world.settings().parts());
     }
 
     /** Sets the prices, empties the accounts that start nearly empty, and makes the past checkouts. */
@@ -225,6 +226,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        HeapRoom.release();
         if (!closed) {
             closed = true;
             lanes.close();

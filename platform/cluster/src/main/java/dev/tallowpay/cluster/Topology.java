@@ -30,7 +30,8 @@ public record Topology(
         boolean publicAdmin,
         @Nullable KeyFiles gatewayCertificate) {
 
-    public static final List<String> SHIPPED = List.of("tiny", "small", "compact", "tallowpay", "thousand");
+    public static final List<String> SHIPPED =
+            List.of("tiny", "small", "compact", "tallowpay", "thousand", "connected");
 
     /** Reads a shipped topology by its name, or else a file. */
     public static Topology load(String nameOrFile) {

@@ -38,6 +38,8 @@ public final class ScenarioReader {
             "peak-retail",
             "peak-10s",
             "peak-zone-loss",
+            "peak-connected",
+            "gateway-loss",
             "lockstep",
             "overload",
             "steady",

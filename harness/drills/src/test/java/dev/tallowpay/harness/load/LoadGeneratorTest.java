@@ -1,6 +1,8 @@
 package dev.tallowpay.harness.load;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.harness.history.Attempt;
@@ -160,6 +162,26 @@ class LoadGeneratorTest {
                     .allSatisfy(request -> assertThat(request.getAttemptsList())
                             .map(Attempt::getGateway)
                             .containsExactly(1));
+        }
+    }
+
+    @Test
+    void devicesWithConnectionsOfTheirOwnShareNoneAndLeaveADeadGateway() throws Exception {
+        Population connected = new Population(
+                "connected", 20, OURS.patience(), OURS.deadline(), new Client.Ours(true, true), Link.IDEAL);
+        try (MockGateway alive = new MockGateway(_ -> DECLINED)) {
+            MockGateway dead = new MockGateway(_ -> DECLINED);
+            URI nobodyThere = dead.url();
+            dead.close();
+            assertThat(run(checkouts(connected), nobodyThere, alive.url()))
+                    .allSatisfy(request -> assertThat(
+                                    request.getAttemptsList().getLast().getStatus())
+                            .isEqualTo(402));
+            Map<Integer, Set<String>> tokens = alive.checkouts().stream()
+                    .collect(groupingBy(
+                            Seen::connection, mapping(seen -> seen.headers().get("authorization"), toSet())));
+            assertThat(tokens.values()).allMatch(ofOneConnection -> ofOneConnection.size() == 1);
+            assertThat(tokens).hasSizeLessThan(alive.checkouts().size() / 2);
         }
     }
 

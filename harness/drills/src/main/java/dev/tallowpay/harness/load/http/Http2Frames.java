@@ -32,9 +32,6 @@ final class Http2Frames {
     private static final int NAME_PREFIX = 0x0f;
     private static final int LENGTH_PREFIX = 0x7f;
 
-    private static final Ascii NO_FRAMES = new Ascii();
-
-    private Ascii frames = NO_FRAMES;
     private final int scheme;
     private final String authority;
 
@@ -56,54 +53,59 @@ final class Http2Frames {
 
     void request(ByteBuf out, int stream, Outgoing request) {
         int bodyBytes = request.body.length();
-        frames = request.scratch.clear();
-        head(0, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS | (bodyBytes == 0 ? Http2Flags.END_STREAM : 0), stream);
-        field(METHOD, request.method);
+        Ascii frames = request.scratch.clear();
+        head(
+                frames,
+                0,
+                Http2FrameTypes.HEADERS,
+                Http2Flags.END_HEADERS | (bodyBytes == 0 ? Http2Flags.END_STREAM : 0),
+                stream);
+        field(frames, METHOD, request.method);
         frames.add(INDEXED | scheme);
-        field(AUTHORITY, authority);
-        field(PATH, request.path);
+        field(frames, AUTHORITY, authority);
+        field(frames, PATH, request.path);
         for (int i = 0; i < request.headers; i++) {
-            name(request.name(i));
-            integer(LENGTH_PREFIX, request.end(i) - request.start(i));
+            name(frames, request.name(i));
+            integer(frames, LENGTH_PREFIX, request.end(i) - request.start(i));
             frames.add(request.values.array(), request.start(i), request.end(i));
         }
         int blockBytes = frames.length() - Http2CodecUtil.FRAME_HEADER_LENGTH;
         // No body that the generator sends needs a second frame.
         if (bodyBytes > 0) {
-            head(bodyBytes, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
+            head(frames, bodyBytes, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
             frames.add(request.body.array(), 0, bodyBytes);
         }
         int start = out.writerIndex();
         out.writeBytes(frames.array(), 0, frames.length()).setMedium(start, blockBytes);
     }
 
-    private void head(int length, byte type, int flags, int stream) {
+    private static void head(Ascii frames, int length, byte type, int flags, int stream) {
         frames.add(length >>> 16).add(length >>> 8).add(length).add(type).add(flags);
         frames.add(stream >>> 24).add(stream >>> 16).add(stream >>> 8).add(stream);
     }
 
     /** One entry for each name fits the default table several times over, so none is ever evicted. */
-    private void name(Header header) {
+    private void name(Ascii frames, Header header) {
         if (addedAs[header.ordinal()] == 0) {
             addedAs[header.ordinal()] = ++added;
             frames.add(ADD_TO_TABLE);
-            text(header.wireName);
+            text(frames, header.wireName);
         } else {
-            integer(NAME_PREFIX, STATIC_ENTRIES + 1 + added - addedAs[header.ordinal()]);
+            integer(frames, NAME_PREFIX, STATIC_ENTRIES + 1 + added - addedAs[header.ordinal()]);
         }
     }
 
-    private void field(int nameIndex, String value) {
-        integer(NAME_PREFIX, nameIndex);
-        text(value);
+    private static void field(Ascii frames, int nameIndex, String value) {
+        integer(frames, NAME_PREFIX, nameIndex);
+        text(frames, value);
     }
 
-    private void text(String text) {
-        integer(LENGTH_PREFIX, text.length());
+    private static void text(Ascii frames, String text) {
+        integer(frames, LENGTH_PREFIX, text.length());
         frames.add(text);
     }
 
-    private void integer(int prefixMask, int value) {
+    private static void integer(Ascii frames, int prefixMask, int value) {
         if (value < prefixMask) {
             frames.add(value);
             return;

@@ -29,7 +29,7 @@ def apply(stage: Stage, topology: str, *harms: Harm, kind: str = CHANGE) -> None
     """Each harm is done to a run of its own, as long as the change is unfinished."""
     cluster = stage.cluster
     before = {node.seat: node for node in cluster.nodes}
-    wanted = stage.scratch / "wanted.yaml"
+    wanted = stage.wanted
     wanted.write_text(topology)
     changed: list[Node] = []
     with stage.fault(kind, changed):

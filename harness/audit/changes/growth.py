@@ -4,13 +4,14 @@ import signal
 import time
 from collections.abc import Callable
 
-from audit.changes.apply import Harm, apply, check_books, resized
+from audit.changes.apply import Harm, apply, check_books, follow, resized
 from audit.cluster import Node, Void
 from audit.command import Command
 from audit.faults.stage import Stage
 
 REPLICAS = 3
 ABANDONED_S = 4
+MOST_STRIKES = 12
 
 
 class _Growth:
@@ -111,6 +112,29 @@ def stale_routes(stage: Stage) -> None:
                 time.sleep(0.1)
 
     _Growth(stage).play(strike)
+
+
+def storm_in_growth(stage: Stage) -> None:
+    """One fault follows another for as long as the move lasts. Two commands drive it at once."""
+    growth = _Growth(stage)
+
+    def strike(command: Command) -> None:
+        rival = stage.cluster.begin("apply", "--topology", stage.wanted)
+        for _ in range(MOST_STRIKES):
+            ledgers = stage.cluster.tier("ledger")
+            victims = stage.random.choice([[growth.source()], [growth.target()], ledgers[1:]])
+            if stage.random.random() < 0.5:
+                stage.freeze(victims, 1)
+            else:
+                stage.crash(victims, 0)
+            for node in victims:
+                stage.await_ready(node)
+            if not (command.running or rival.running):
+                break
+            time.sleep(stage.random.uniform(0, 0.3))
+        follow(stage, rival)
+
+    growth.play(strike)
 
 
 def blackout_in_growth(stage: Stage) -> None:

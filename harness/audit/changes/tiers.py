@@ -1,10 +1,29 @@
-"""Rounds that add and remove stateless nodes."""
+"""Rounds that change the number of stateless nodes, or ask for numbers that cannot be."""
 
+import re
 import time
 
-from audit.changes.apply import apply, resized
+from audit.changes.apply import apply, follow, resized
 from audit.faults.stage import Stage
 from audit.record import RESIZE
+
+
+def impossible_changes(stage: Stage) -> None:
+    """Each is refused as bad input, and leaves the cluster as it was."""
+    cluster = stage.cluster
+    usual, before = cluster.topology, (cluster.nodes, cluster.pids)
+    with stage.fault(RESIZE, []):
+        for wrong in (
+            resized(usual, store=-3),
+            resized(usual, store=1),
+            resized(usual, ledger=-len(cluster.tier("ledger"))),
+            "opening_credit: 7\n" + re.sub(r"opening_credit.*", "", usual),
+            "gateway: [",
+        ):
+            stage.wanted.write_text(wrong)
+            follow(stage, command := cluster.begin("apply", "--topology", stage.wanted))
+            refused = set(command.codes) == {2} and (cluster.nodes, cluster.pids) == before
+            stage.note(refused, wrong, "exit code 2, and no change", command, "apply")
 
 
 def resized_tiers(stage: Stage) -> None:

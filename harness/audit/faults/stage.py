@@ -41,6 +41,7 @@ class Stage:
         self.probes: list[Probe] = []
         self.backups: list[Backup] = []
         self.scratch = cluster.root.parent
+        self.wanted = self.scratch / "wanted.yaml"
         self.stranger = self.scratch / "stranger"
         self._out = out
         self.say = clock.say

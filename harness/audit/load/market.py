@@ -26,6 +26,7 @@ class Market:
         self._unique = itertools.count(1000)
         self._prices = {merchant: [next(self._unique)] for merchant in self.merchants}
         self._orders: deque[tuple[str, str, int]] = deque(maxlen=50)
+        self._refunded: list[tuple[str, str, int]] = []
         self._writes: deque[Call] = deque(maxlen=2000)
         mix = {
             self._checkout: 40,
@@ -106,8 +107,11 @@ class Market:
         )
 
     async def _refund(self) -> None:
+        """Of a recent order, or now and then of one that may have had a refund long ago."""
         if self._orders:
-            merchant, order_id, total = self._random.choice(self._orders)
+            self._refunded.append(recent := self._random.choice(self._orders))
+            old = self._random.random() < 0.2
+            merchant, order_id, total = self._random.choice(self._refunded) if old else recent
             await self._write(requests.refund(merchant, order_id, self._random.randint(1, total)))
 
     async def _top_up(self) -> None:

@@ -19,8 +19,7 @@ final class Asks {
     }
 
     Ask checkout(int shopper, int merchant, int first, int lines, long total) {
-        Request.Builder record = record(shopper, merchant).setAmount(total);
-        return withBasket(Kind.CHECKOUT, "/v1/checkouts", first, lines, ",\"expected_total\":", record);
+        return withBasket(Kind.CHECKOUT, first, lines, record(shopper, merchant).setAmount(total));
     }
 
     /** Buys one of a product that need not be in the catalog proper. */
@@ -37,7 +36,7 @@ final class Asks {
     }
 
     Ask quote(int shopper, int merchant, int first, int lines) {
-        return withBasket(Kind.QUOTE, "/v1/quotes", first, lines, "}", record(shopper, merchant));
+        return withBasket(Kind.QUOTE, first, lines, record(shopper, merchant));
     }
 
     Ask cartAdd(int shopper, int product, int quantity) {
@@ -120,9 +119,22 @@ final class Asks {
         text.add(']');
     }
 
-    private static Ask withBasket(Kind kind, String path, int first, int lines, String rest, Request.Builder record) {
-        record.setKind(kind.ordinal()).setProduct(first).setLines(lines);
-        return new Ask(kind, record.getShopper(), "POST", path, true, rest, record);
+    private static Ask withBasket(Kind kind, int first, int lines, Request.Builder record) {
+        return withBasket(record.setKind(kind.ordinal()).setProduct(first).setLines(lines));
+    }
+
+    /** The record of a checkout or a quote says all that there is to say. */
+    static Ask withBasket(Request.Builder record) {
+        return record.getKind() == Kind.QUOTE.ordinal()
+                ? new Ask(Kind.QUOTE, record.getShopper(), "POST", "/v1/quotes", true, "}", record)
+                : new Ask(
+                        Kind.CHECKOUT,
+                        record.getShopper(),
+                        "POST",
+                        "/v1/checkouts",
+                        true,
+                        ",\"expected_total\":",
+                        record);
     }
 
     private static Request.Builder record(int shopper, int counterpart) {

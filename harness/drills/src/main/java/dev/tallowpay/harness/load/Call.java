@@ -7,7 +7,6 @@ import dev.tallowpay.harness.history.HistoryWriter;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Send.Reason;
 import dev.tallowpay.harness.load.http.Answer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One organic request, from its planned start until its caller is done with it and it is in the history. */
@@ -19,6 +18,20 @@ final class Call extends Timers.Timer {
         REPLAY,
         CONFLICT
     }
+
+    /** Who is told of a call's end. */
+    interface Owner {
+        void ended(Call call);
+
+        /** Whether it takes over a call that is to wait for its next attempt, and will {@link #resume} it in time. */
+        default boolean keeps(Call call) {
+            return false;
+        }
+    }
+
+    /** What a call that has no answer yet has been through. */
+    @SuppressWarnings("ArrayRecordComponent") // Handed on, and never compared.
+    record Past(long plannedAt, int departures, boolean doubted, byte[] attempts) {}
 
     private static final byte[] NO_ATTEMPTS = {};
 
@@ -44,7 +57,7 @@ final class Call extends Timers.Timer {
     boolean doubted;
 
     private final Extra extra;
-    private final Consumer<Call> whenDone;
+    private final Owner owner;
     private byte[] attempts = NO_ATTEMPTS;
     private boolean begun;
     private int departures;
@@ -52,16 +65,36 @@ final class Call extends Timers.Timer {
     /** The sends under way, plus one for as long as the client may make another. */
     private int loose = 1;
 
-    Call(Spell spell, Ask ask, Population population, Retrying retrying, Extra extra, Consumer<Call> whenDone) {
+    Call(Spell spell, Ask ask, Population population, Retrying retrying, Extra extra, Owner owner) {
+        this(spell, ask, population, retrying, extra, owner, retrying.dueAt());
+        ask.record().setId(lane.newRequestId()).setCounted(spell.counted).setPlannedUs(lane.world.micros(plannedAt));
+    }
+
+    private Call(
+            Spell spell, Ask ask, Population population, Retrying retrying, Extra extra, Owner owner, long plannedAt) {
         this.lane = spell.lane;
         this.spell = spell;
         this.ask = ask;
         this.population = population;
         this.retrying = retrying;
         this.extra = extra;
-        this.whenDone = whenDone;
-        plannedAt = retrying.dueAt();
-        ask.record().setId(lane.newRequestId()).setCounted(spell.counted).setPlannedUs(lane.world.micros(plannedAt));
+        this.owner = owner;
+        this.plannedAt = plannedAt;
+    }
+
+    static Call resume(Spell spell, Ask ask, Population population, Retrying retrying, Owner owner, Past past) {
+        Call call = new Call(spell, ask, population, retrying, Extra.NONE, owner, past.plannedAt());
+        call.begun = true;
+        call.departures = past.departures();
+        call.attempts = past.attempts();
+        if (past.doubted()) {
+            call.doubt();
+        }
+        return call;
+    }
+
+    Past past() {
+        return new Past(plannedAt, departures, doubted, attempts);
     }
 
     /** Makes the attempt that is due. */
@@ -159,10 +192,10 @@ final class Call extends Timers.Timer {
     }
 
     private void next(boolean again) {
-        if (again && !spell.stopped()) {
-            lane.timers.set(this, retrying.dueAt());
-        } else {
+        if (!again || spell.stopped()) {
             release();
+        } else if (extra != Extra.NONE || !owner.keeps(this)) {
+            lane.timers.set(this, retrying.dueAt());
         }
     }
 
@@ -170,7 +203,7 @@ final class Call extends Timers.Timer {
         if (--loose == 0) {
             lane.history.add(ask.record().build(), attempts);
             lane.trail.follow(this);
-            whenDone.accept(this);
+            owner.ended(this);
             spell.ended(this);
         }
     }

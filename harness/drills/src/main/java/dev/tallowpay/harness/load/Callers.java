@@ -1,11 +1,12 @@
 package dev.tallowpay.harness.load;
 
+import dev.tallowpay.client.Intention;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.load.Asks.Written;
 import dev.tallowpay.harness.load.Call.Extra;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The people behind one lane's share of a stream: they begin requests, and react when one fails. */
 final class Callers {
@@ -18,6 +19,7 @@ final class Callers {
     private final int streamIndex;
     private final KeyMisuse misuse;
     private final Wants wants;
+    private final WaitingRoom waitingRoom;
     private final RandomGenerator random;
 
     Callers(Spell spell, int streamIndex, RandomGenerator random) {
@@ -29,13 +31,18 @@ final class Callers {
         crowd = lane.crowd(stream.population());
         misuse = stream.keys();
         wants = new Wants(lane, stream, random);
+        waitingRoom = new WaitingRoom(this);
     }
 
     int anyDevice() {
         return random.nextInt(crowd.size);
     }
 
-    void begin(int device, long plannedAt, Runnable whenDone) {
+    void begin(int device, long plannedAt) {
+        begin(device, plannedAt, null);
+    }
+
+    void begin(int device, long plannedAt, @Nullable Runnable whenDone) {
         if (!spell.stopped()) {
             Ask ask = wants.next(crowd.shopper(device));
             Extra extra = extra(random.nextDouble());
@@ -43,7 +50,7 @@ final class Callers {
         }
     }
 
-    private void begin(int device, Ask ask, long plannedAt, Extra extra, Runnable whenDone) {
+    private void begin(int device, Ask ask, long plannedAt, Extra extra, @Nullable Runnable whenDone) {
         ask.record().setStream(streamIndex).setPatienceMs((int) crowd.patienceMillis(device));
         // A trial measures what the cluster can carry, so nothing may add to the rate that it offers.
         Retrying retrying = spell.counted
@@ -54,12 +61,34 @@ final class Callers {
         call.fire();
     }
 
+    Call resume(int device, Ask ask, Intention intention, Call.Past past) {
+        Retrying retrying = new OurRetrying(lane, (Client.Ours) crowd.population.client(), intention);
+        Call call = Call.resume(spell, ask, crowd.population, retrying, new Ending(this, device, null), past);
+        call.device = crowd.device(lane, device);
+        return call;
+    }
+
     /** No lambda: under the generator's compiler flags, one that captures is made by a call into the JVM. */
-    private record Ending(Callers callers, int device, Runnable whenDone) implements Consumer<Call> {
+    private record Ending(
+            Callers callers, int device, @Nullable Runnable whenDone) implements Call.Owner {
         @Override
-        public void accept(Call call) {
+        public boolean keeps(Call call) {
+            if (whenDone == null
+                    && call.ask.basket()
+                    && call.retrying instanceof OurRetrying ours
+                    && ours.dueAt() - System.nanoTime() > WaitingRoom.LONG_WAIT_NANOS) {
+                callers.waitingRoom.seat(call, device, ours.intention());
+                return true;
+            }
+            return false;
+        }
+
+        @Override
+        public void ended(Call call) {
             callers.ended(device, call);
-            whenDone.run();
+            if (whenDone != null) {
+                whenDone.run();
+            }
         }
     }
 
@@ -101,7 +130,7 @@ final class Callers {
         long at = System.nanoTime() + REACTION_NANOS + lane.random.nextLong(REACTION_NANOS);
         Runnable begin = () -> {
             if (!spell.stopped()) {
-                begin(device, ask, at, Extra.NONE, () -> {});
+                begin(device, ask, at, Extra.NONE, null);
             }
         };
         lane.timers.set(Timers.of(begin), at);

@@ -28,6 +28,17 @@ final class OurRetrying implements Retrying {
                 caller.patienceNanos());
     }
 
+    /** Goes on between two attempts. */
+    OurRetrying(Lane lane, Client.Ours client, Intention intention) {
+        this.lane = lane;
+        this.client = client;
+        this.intention = intention;
+    }
+
+    Intention intention() {
+        return intention;
+    }
+
     @Override
     public int gateway() {
         return intention.gateway();

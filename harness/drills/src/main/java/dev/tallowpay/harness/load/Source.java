@@ -41,7 +41,7 @@ interface Source {
             long until = Math.min(now, span.until() - 1);
             for (long at = schedule.next(until); at != Schedule.NOT_YET; at = schedule.next(until)) {
                 for (int i = 0; i < burst; i++) {
-                    callers.begin(callers.anyDevice(), at, () -> {});
+                    callers.begin(callers.anyDevice(), at);
                 }
             }
         };
@@ -97,7 +97,7 @@ interface Source {
                 for (owed += perSecond(arrivals.rate(), callers, span, boundary) * period / 1e9; owed >= 1; owed--) {
                     int device = callers.anyDevice();
                     long at = Math.max(boundary - callers.crowd.clockOffsetNanos(device), Math.min(now, boundary));
-                    callers.spell.lane.timers.set(Timers.of(() -> callers.begin(device, at, () -> {})), at);
+                    callers.spell.lane.timers.set(Timers.of(() -> callers.begin(device, at)), at);
                 }
             }
         }

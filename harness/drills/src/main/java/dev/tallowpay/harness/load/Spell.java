@@ -47,6 +47,9 @@ final class Spell {
         lane.timers.waiting(Call.class).stream()
                 .filter(call -> call.spell.equals(this))
                 .forEach(Call::giveUp);
+        lane.timers.waiting(WaitingRoom.Bench.class).stream()
+                .filter(bench -> bench.spell().equals(this))
+                .forEach(bench -> bench.empty(Call::giveUp));
     }
 
     void began(Call call) {

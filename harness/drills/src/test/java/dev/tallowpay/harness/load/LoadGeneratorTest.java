@@ -99,6 +99,26 @@ class LoadGeneratorTest {
     }
 
     @Test
+    void aCallerWhoWaitsLongComesBackAsItLeft() throws Exception {
+        Reply muchLater = new Reply(
+                503,
+                Map.of("outcome", "unknown", "retry-after", "2", "retry-after-ms", "1100", "retry-ticket", "t1"),
+                "{}");
+        try (MockGateway gateway =
+                new MockGateway(seen -> seen.headers().contains("retry-ticket") ? DECLINED : muchLater)) {
+            assertThat(run(checkouts(OURS), gateway.url())).allSatisfy(request -> {
+                assertThat(request.getAttemptsList()).map(Attempt::getStatus).containsExactly(503, 402);
+                assertThat(request.getAttemptsList()).map(Attempt::getNumber).containsExactly(1, 2);
+                assertThat(request.getAttempts(1).getPlannedUs()).isGreaterThanOrEqualTo(1_100_000);
+            });
+            assertThat(byKey(gateway).stream()
+                            .map(sends ->
+                                    sends.stream().map(Seen::body).distinct().count()))
+                    .containsOnly(1L);
+        }
+    }
+
+    @Test
     void aForeignClientFollowsItsScheduleUnmarkedOnNewConnections() throws Exception {
         Duration wait = Duration.ofMillis(50);
         Client rude = new Client.Foreign(List.of(wait, wait), 0, false, false, false, true, 0, 0, false);

@@ -47,14 +47,14 @@ final class Crowd {
         return devices[index];
     }
 
-    /** Connects the devices one by one, over so many nanoseconds. */
+    /** Connects the devices one by one, over so many nanoseconds, or as fast as the gateways take them. */
     Source connecting(Lane lane, long from, long nanos) {
         return new Source() {
             private int next;
 
             @Override
             public void advance(long now) {
-                for (; next < size && now - from >= (double) nanos * next / size; next++) {
+                for (; next < size && !lane.switchboard.busy() && now - from >= (double) nanos * next / size; next++) {
                     if (devices[next] == null) {
                         Device device = new Device(lane, now);
                         devices[next] = device;

@@ -36,8 +36,13 @@ public final class LoadGenerator implements AutoCloseable {
     public record Settings(
             Part part, int parts, HarnessClock clock, RetryRule.@Nullable Factory comparison, Consumer<String> notes) {}
 
-    private static final int CORES_PER_LANE = 4;
-    private static final int MAX_LANES = 8;
+    private static final int MAX_LANES = 12;
+
+    /** Machines deal devices out by lane, so they must agree on the number of lanes. */
+    private static final int LANES_AMONG_MACHINES = 4;
+
+    /** What a lane can keep up when most callers are refused. */
+    private static final double RATE_PER_LANE = 75_000;
 
     private final World world;
     private final Lanes lanes;
@@ -59,11 +64,16 @@ public final class LoadGenerator implements AutoCloseable {
 
     public static LoadGenerator open(Target target, Workload workload, Settings settings) throws IOException {
         Require.between("the number of machines that send load", settings.parts(), 1, 256);
-        // Machines deal devices out by lane, so they must agree on the number of lanes.
-        int cores = Runtime.getRuntime().availableProcessors();
-        int lanes = settings.parts() > 1 ? MAX_LANES / 2 : Math.clamp(cores / CORES_PER_LANE, 1, MAX_LANES);
+        int lanes = settings.parts() > 1 ? LANES_AMONG_MACHINES : lanesFor(workload);
         HeapRoom.keepSmall();
         return new LoadGenerator(World.of(target, workload, settings, lanes));
+    }
+
+    /** One for each core that the generator may be given: a quarter of them, or three eighths in an overload. */
+    private static int lanesFor(Workload workload) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int needed = (int) Math.ceil(workload.peakPerSecond() / RATE_PER_LANE);
+        return Math.clamp(Math.clamp(needed, cores / 4, cores * 3 / 8), 1, MAX_LANES);
     }
 
     /** Takes now the memory that the workload's highest rate will need. */

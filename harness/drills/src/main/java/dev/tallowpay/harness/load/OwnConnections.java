@@ -45,7 +45,8 @@ final class OwnConnections implements AutoCloseable {
         Target target = world.target();
         HolderProcesses processes = HolderProcesses.withinLimits(target.gateways(), target.trustedCertificate());
         for (Lane lane : connected) {
-            lane.switchboard.start(processes, devices(lane));
+            double rate = world.workload().peakPerSecond() * devices(lane) / world.devices();
+            lane.switchboard.start(processes, processes.neededFor(devices(lane), rate));
         }
         long from = System.nanoTime();
         lanes.each(lane -> {

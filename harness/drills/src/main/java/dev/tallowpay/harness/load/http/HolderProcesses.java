@@ -16,6 +16,8 @@ public record HolderProcesses(List<URI> gateways, @Nullable Path authority, int 
     /** More would make its collections long, and its one loop busy. */
     private static final int MOST_DEVICES = 16_384;
 
+    private static final int MOST_REQUESTS_PER_S = 1_250;
+
     /** A holder's work is done in the kernel and in BoringSSL, and dozens of them must not each run the optimising compiler. */
     private static final List<String> FLAGS = List.of(
             "-XX:TieredStopAtLevel=1",
@@ -38,6 +40,13 @@ public record HolderProcesses(List<URI> gateways, @Nullable Path authority, int 
         long descriptors = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
         return new HolderProcesses(gateways, authority, (int) Math.min(MOST_DEVICES, descriptors / 4 * 3));
+    }
+
+    /** Enough for the devices' sockets, and for their handshakes if a third of their requests need one. */
+    public int neededFor(int devices, double requestsPerSecond) {
+        return (int) Math.min(
+                devices,
+                Math.max(Math.ceilDiv(devices, devicesEach), Math.ceil(requestsPerSecond / MOST_REQUESTS_PER_S)));
     }
 
     Process start(Path switchboard) throws IOException {

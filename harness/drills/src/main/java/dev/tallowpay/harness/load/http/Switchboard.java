@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * are spread over {@link SocketHolder}s. All but {@link #start} and {@link #stop} is for the loop alone.
  */
 public final class Switchboard {
+    private static final int DIALS_PER_HOLDER = 16;
+
     private final EventLoop loop;
     private final Inbox inbox;
     private final List<URI> gateways;
@@ -34,6 +36,7 @@ public final class Switchboard {
     private final Histogram lagMicros = new Histogram(2);
     private final long[] dials = new long[Dial.values().length];
     private @Nullable String shortage;
+    private int dialing;
     private int mostHeld;
 
     public Switchboard(EventLoop loop, Inbox inbox, List<URI> gateways) {
@@ -42,9 +45,8 @@ public final class Switchboard {
         this.gateways = gateways;
     }
 
-    /** Launches enough holders for so many devices, and waits for them. */
-    public void start(HolderProcesses processes, int devices) throws IOException, InterruptedException {
-        int wanted = Math.ceilDiv(devices, processes.devicesEach());
+    /** Launches so many holders, and waits for them. */
+    public void start(HolderProcesses processes, int wanted) throws IOException, InterruptedException {
         CountDownLatch missing = new CountDownLatch(wanted);
         Path folder = Files.createTempDirectory("tallowpay-sockets");
         Path file = folder.resolve("switchboard");
@@ -90,6 +92,7 @@ public final class Switchboard {
             emptiest = trunk.size() < emptiest.size() ? trunk : emptiest;
         }
         var connection = new OwnConnection(this, emptiest, gateway, new Http2Connection(gateways.get(gateway), inbox));
+        dialing++;
         mostHeld = Math.max(mostHeld, held());
         return connection;
     }
@@ -111,6 +114,11 @@ public final class Switchboard {
             held += trunk.size();
         }
         return held;
+    }
+
+    /** Whether a dial that can wait had better do so. */
+    public boolean busy() {
+        return dialing >= DIALS_PER_HOLDER * trunks.size();
     }
 
     public int mostHeld() {
@@ -142,6 +150,7 @@ public final class Switchboard {
     }
 
     void count(Dial how) {
+        dialing--;
         dials[how.ordinal()]++;
     }
 

@@ -57,6 +57,8 @@ public final class TlsContexts {
         return SslContextBuilder.forServer(
                         tls.gateway().certificate().toFile(),
                         tls.gateway().key().toFile())
+                // Each engine is freed as its connection closes, so it needs no finalizer.
+                .sslProvider(SslProvider.OPENSSL_REFCNT)
                 .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
                 .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(

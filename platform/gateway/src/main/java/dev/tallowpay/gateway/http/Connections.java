@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.http;
 import dev.tallowpay.gateway.http2.HeaderEncoder;
 import dev.tallowpay.rpc.Loop;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class Connections {
     /** Why the server hung up. */
     enum Drop {
         BACKLOG,
+        CALLER_LEFT,
         IDLE,
         SLOW_READER,
         TOO_MANY_CONNECTIONS,
@@ -32,6 +35,9 @@ final class Connections {
     /** At once; it takes a few milliseconds. */
     private static final int MAX_HANDED_OVER = 256;
 
+    /** At once; it takes under a millisecond. */
+    private static final int MAX_SWEPT = 1_024;
+
     private static final int EVICTION_CANDIDATES = 64;
 
     private final Loop loop;
@@ -42,6 +48,8 @@ final class Connections {
     private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
     private final HttpMetrics metrics;
+    private final AtomicInteger onAllLoops;
+    private final Rationed unswept;
     private final Thread thread = Thread.currentThread();
 
     /** The least recently active first. */
@@ -54,12 +62,20 @@ final class Connections {
     private AsciiString date = formatDate();
     private boolean closing;
 
-    Connections(Loop loop, HttpLimits limits, RequestHandler handler, HttpMetrics metrics, long sweep) {
+    Connections(
+            Loop loop,
+            HttpLimits limits,
+            RequestHandler handler,
+            HttpMetrics metrics,
+            AtomicInteger onAllLoops,
+            long sweep) {
+        this.onAllLoops = onAllLoops;
+        this.unswept = new Rationed(loop, 1);
         this.loop = loop;
         this.limits = limits;
         this.handler = handler;
         this.horizon = new Horizon(loop);
-        this.backlogs = Rationed.inOrder(loop, BACKLOGS_PER_TURN);
+        this.backlogs = new Rationed(loop, BACKLOGS_PER_TURN);
         this.metrics = metrics;
         this.sweep = sweep;
         this.sweepsPerIdleLimit = limits.idle().dividedBy(limits.sweepPeriod());
@@ -73,7 +89,7 @@ final class Connections {
             channel.close();
             return null;
         }
-        if (open.size() >= limits.connections()) {
+        if (onAllLoops.get() >= limits.connections()) {
             Connection idlest = open.stream()
                     .limit(EVICTION_CANDIDATES)
                     .filter(Connection::idle)
@@ -93,6 +109,7 @@ final class Connections {
 
     void adopt(Connection connection) {
         open.add(connection);
+        onAllLoops.incrementAndGet();
         horizon.watch(true);
     }
 
@@ -113,7 +130,9 @@ final class Connections {
     }
 
     void remove(Connection connection) {
-        open.remove(connection);
+        if (open.remove(connection)) {
+            onAllLoops.decrementAndGet();
+        }
         horizon.watch(!open.isEmpty());
     }
 
@@ -121,6 +140,12 @@ final class Connections {
         metrics.dropped(cause);
         connection.abort();
         remove(connection);
+    }
+
+    /** Hangs up on a connection that has been accepted, and not yet set up. */
+    void turnAway(Channel channel, Drop cause) {
+        metrics.dropped(cause);
+        loop.netty().register(channel).addListener(ChannelFutureListener.CLOSE);
     }
 
     void countAbandoned() {
@@ -181,9 +206,18 @@ final class Connections {
 
     /** All loops count the same sweeps, so that a connection's times stay true when it moves. */
     void sweepAll(long number) {
+        unswept.takeUpAll();
         sweep = number;
         date = formatDate();
-        for (Connection connection : snapshot()) {
+        List<Connection> all = snapshot();
+        for (int from = 0; from < all.size(); from += MAX_SWEPT) {
+            List<Connection> some = all.subList(from, Math.min(all.size(), from + MAX_SWEPT));
+            unswept.add(() -> some.forEach(this::sweep));
+        }
+    }
+
+    private void sweep(Connection connection) {
+        if (open.contains(connection)) {
             connection.sweep(sweep - HttpLimits.SWEEPS_PER_SLOW_LIMIT - 1, sweep - sweepsPerIdleLimit - 1);
         }
     }

@@ -1,10 +1,12 @@
 package dev.tallowpay.gateway.http;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import io.netty.channel.unix.FileDescriptor;
-import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -13,6 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class DescriptorTable {
     private static final System.Logger LOG = System.getLogger(DescriptorTable.class.getName());
+    private static final int STANDARD_ERROR = 2;
+    private static final int F_DUPFD_CLOEXEC = 1030;
     private static final AtomicBoolean GROWN = new AtomicBoolean();
 
     private DescriptorTable() {}
@@ -24,19 +28,16 @@ final class DescriptorTable {
         }
     }
 
+    /** Takes the first free descriptor from that number on, and gives it back. */
     private static void grow(int descriptors) {
-        List<FileDescriptor> held = new ArrayList<>();
+        Linker linker = Linker.nativeLinker();
+        MethodHandle fcntl = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("fcntl"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                Linker.Option.firstVariadicArg(2));
         try {
-            try {
-                while (held.size() < descriptors) {
-                    held.add(FileDescriptor.from("/dev/null"));
-                }
-            } finally {
-                for (FileDescriptor each : held) {
-                    each.close();
-                }
-            }
-        } catch (IOException e) {
+            new FileDescriptor((int) fcntl.invokeExact(STANDARD_ERROR, F_DUPFD_CLOEXEC, descriptors)).close();
+        } catch (Throwable e) {
             LOG.log(Level.WARNING, "could not make room for connections ahead of need", e);
         }
     }

@@ -3,9 +3,12 @@ package dev.tallowpay.gateway.http;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up the connections that have been accepted for one loop. */
@@ -18,31 +21,62 @@ final class Entrance {
     /** Each takes about 0.4 ms. */
     private static final int HANDSHAKES_PER_TURN = 8;
 
+    /** For each newcomer that is let in. Hanging up on one costs about a tenth of a handshake. */
+    private static final int MOST_PASSED_OVER = 8;
+
+    private static final int TCP_ESTABLISHED = 1;
+
+    private record Newcomer(EpollSocketChannel channel, long connectedAfter) {}
+
     private final Connections connections;
     private final @Nullable SslContext tls;
+    private final EpollTcpInfo tcp = new EpollTcpInfo();
 
     /** Connections that gathered during a pause, or need a handshake. The newest are the likeliest to be waiting still. */
-    private final Rationed newcomers;
+    private final ArrayDeque<Newcomer> newcomers = new ArrayDeque<>();
+
+    private final Rationed turns;
 
     Entrance(Connections connections, @Nullable SslContext tls) {
         this.connections = connections;
         this.tls = tls;
-        this.newcomers =
-                Rationed.newestFirst(connections.loop(), tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
+        this.turns = new Rationed(connections.loop(), tls == null ? NEWCOMERS_PER_TURN : HANDSHAKES_PER_TURN);
     }
 
-    void admit(SocketChannel channel, long connectedAfter) {
+    void admit(EpollSocketChannel channel, long connectedAfter) {
         boolean late = connections.handler().abandons(connectedAfter, false)
                 || connections.loop().nanos() - connectedAfter > Connection.PAUSE_NANOS;
         if ((late || tls != null) && newcomers.size() < HttpServer.BACKLOG) {
-            newcomers.add(() -> register(channel, connectedAfter));
-        } else {
+            newcomers.add(new Newcomer(channel, connectedAfter));
+            if (turns.size() < newcomers.size()) {
+                turns.add(this::admitNewest);
+            }
+        } else if (tls == null) {
             register(channel, connectedAfter);
+        } else {
+            connections.turnAway(channel, Connections.Drop.TOO_MANY_CONNECTIONS);
         }
     }
 
+    private void admitNewest() {
+        for (int i = 0; i < MOST_PASSED_OVER && !newcomers.isEmpty() && hasLeft(newcomers.getFirst()); i++) {
+            connections.turnAway(newcomers.removeFirst().channel(), Connections.Drop.CALLER_LEFT);
+        }
+        Newcomer newest = newcomers.pollLast();
+        if (newest != null && !newcomers.isEmpty() && hasLeft(newest)) {
+            connections.turnAway(newest.channel(), Connections.Drop.CALLER_LEFT);
+        } else if (newest != null) {
+            register(newest.channel(), newest.connectedAfter());
+        }
+    }
+
+    /** Its hello still lies in the socket, and would be answered at full cost. In clear text it may await an answer. */
+    private boolean hasLeft(Newcomer newcomer) {
+        return tls != null && newcomer.channel().tcpInfo(tcp).state() != TCP_ESTABLISHED;
+    }
+
     void admitAllWhoWait() {
-        newcomers.takeUpAll();
+        turns.takeUpAll();
     }
 
     private void register(SocketChannel channel, long connectedAfter) {

@@ -21,30 +21,35 @@ public record HttpLimits(int connections, int streams, long heldBytes, Duration 
     /** Requests waiting their turn on one HTTP/1.1 connection. Later ones wait in the socket. */
     static final int PIPELINE = 64;
 
-    static final int MAX_CONNECTIONS = 65_536;
+    static final int MAX_CONNECTIONS = 131_072;
     static final int SWEEPS_PER_SLOW_LIMIT = 10;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection may keep 12 KiB of it. */
+    private static final long OPEN_FILES =
+            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+
+    /** Kept from callers twice over: for the node's own links and files, and for connections that wait to be let in. */
+    private static final long RESERVED_FILES =
+            Math.clamp(OPEN_FILES / 4, OPEN_FILES / 16, Math.max(1_024, OPEN_FILES / 16));
+
+    /** Callers' sockets, those that wait included. */
+    static final long MAX_SOCKETS = OPEN_FILES - RESERVED_FILES;
+
+    /** Sized so that callers cannot fill the heap: an idle HTTP/2 connection keeps 4 KiB of it, and can be made to keep 12. */
     public static final HttpLimits DEFAULT = new HttpLimits(
-            (int) Math.min(Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)), openFileLimit() / 2),
+            (int) Math.min(Math.min(MAX_CONNECTIONS, HEAP_BYTES / (16 * 1024)), MAX_SOCKETS - RESERVED_FILES),
             4_096,
             Math.min(64 << 20, HEAP_BYTES / 6),
             Duration.ofSeconds(120),
             Duration.ofSeconds(10));
 
-    /** One loop's part. */
+    /** One loop's part. Connections are counted over all loops, since they move between them. */
     HttpLimits sharedBy(int loops) {
-        return new HttpLimits(Math.ceilDiv(connections, loops), streams, heldBytes / loops, idle, slow);
+        return new HttpLimits(connections, streams, heldBytes / loops, idle, slow);
     }
 
     Duration sweepPeriod() {
         return slow.dividedBy(SWEEPS_PER_SLOW_LIMIT);
-    }
-
-    /** Callers get half of it, so that the node can still accept, evict and dial. */
-    private static long openFileLimit() {
-        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
     }
 }

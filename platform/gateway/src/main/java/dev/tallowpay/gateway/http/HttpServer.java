@@ -10,7 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
@@ -46,8 +46,10 @@ public final class HttpServer {
         this.loop = loop;
         this.limits = limits;
         HttpMetrics metrics = new HttpMetrics(registry, open::get, this::ioThreads);
+        AtomicInteger admitted = new AtomicInteger();
         this.loops = new IoLoops(loop, threads, (own, sharers) -> {
-            var connections = new Connections(own, limits.sharedBy(sharers), handlers.apply(own), metrics, sweeps);
+            var connections =
+                    new Connections(own, limits.sharedBy(sharers), handlers.apply(own), metrics, admitted, sweeps);
             return new IoLoop(connections, new Entrance(connections, tls));
         });
         // The accept queue is dated by this loop's polls, whether or not it has connections.
@@ -59,8 +61,7 @@ public final class HttpServer {
     }
 
     public ChannelFuture listen(InetSocketAddress address) {
-        // Half, since the table grows to the next power of two, and callers may be taking descriptors meanwhile.
-        DescriptorTable.growFor(Math.min(BACKLOG, limits.connections()) / 2);
+        DescriptorTable.growFor(limits.connections());
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)
@@ -76,7 +77,7 @@ public final class HttpServer {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
-                        onAccepted((SocketChannel) accepted);
+                        onAccepted((EpollSocketChannel) accepted);
                     }
                 })
                 // Netty asks for one, but no connection gets past the handler above.
@@ -86,7 +87,7 @@ public final class HttpServer {
         return bound;
     }
 
-    private void onAccepted(SocketChannel channel) {
+    private void onAccepted(EpollSocketChannel channel) {
         long connectedAfter = loops.home().connections().horizon().nanos();
         open.incrementAndGet();
         channel.closeFuture().addListener(_ -> {
@@ -94,7 +95,11 @@ public final class HttpServer {
                 loop.execute(this::reportIfEmpty);
             }
         });
-        loops.next().run(chosen -> chosen.entrance().admit(channel, connectedAfter));
+        if (open.get() > HttpLimits.MAX_SOCKETS) {
+            loops.home().connections().turnAway(channel, Connections.Drop.TOO_MANY_CONNECTIONS);
+        } else {
+            loops.next().run(chosen -> chosen.entrance().admit(channel, connectedAfter));
+        }
     }
 
     public int connections() {

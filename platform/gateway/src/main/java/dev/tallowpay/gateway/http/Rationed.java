@@ -2,27 +2,17 @@ package dev.tallowpay.gateway.http;
 
 import dev.tallowpay.rpc.Loop;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Queue;
 
 /** Work that would hold up the loop if it were all done at once. A little is taken up in each turn, between other input. */
 final class Rationed {
     private final Loop loop;
     private final int perTurn;
-    private final Queue<Runnable> waiting;
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
 
-    private Rationed(Loop loop, int perTurn, Queue<Runnable> waiting) {
+    Rationed(Loop loop, int perTurn) {
         this.loop = loop;
         this.perTurn = perTurn;
-        this.waiting = waiting;
-    }
-
-    static Rationed inOrder(Loop loop, int perTurn) {
-        return new Rationed(loop, perTurn, new ArrayDeque<>());
-    }
-
-    static Rationed newestFirst(Loop loop, int perTurn) {
-        return new Rationed(loop, perTurn, Collections.asLifoQueue(new ArrayDeque<>()));
     }
 
     void add(Runnable takeUp) {

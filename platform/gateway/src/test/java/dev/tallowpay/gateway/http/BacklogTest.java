@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,12 @@ class BacklogTest {
     private final VirtualTime time = new VirtualTime();
     private final VirtualLoop loop = new VirtualLoop(time);
     private final Connections all = new Connections(
-            loop, HttpLimits.DEFAULT, (_, _) -> {}, new HttpMetrics(new PrometheusRegistry(), () -> 0, () -> 0), 0);
+            loop,
+            HttpLimits.DEFAULT,
+            (_, _) -> {},
+            new HttpMetrics(new PrometheusRegistry(), () -> 0, () -> 0),
+            new AtomicInteger(),
+            0);
 
     @Test
     void deepBacklogsTakeTurnsWhileOtherConnectionsAreReadInEach() {

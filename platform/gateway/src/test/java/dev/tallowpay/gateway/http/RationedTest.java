@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 
 class RationedTest {
     @Test
-    void takesUpAFewInEachTurnTheNewestFirst() throws Exception {
+    void takesUpAFewInEachTurn() throws Exception {
         Map<Long, List<Integer>> byTurn = new LinkedHashMap<>();
         CountDownLatch takenUp = new CountDownLatch(7);
         try (TestGateway gateway = new TestGateway(new HeldEdge())) {
-            Rationed newcomers = Rationed.newestFirst(gateway.loop(), 3);
+            Rationed newcomers = new Rationed(gateway.loop(), 3);
             gateway.loop().execute(() -> {
                 for (int i = 0; i < 7; i++) {
                     int number = i;
@@ -32,6 +32,6 @@ class RationedTest {
 
             assertThat(takenUp.await(30, TimeUnit.SECONDS)).isTrue();
         }
-        assertThat(byTurn.values()).containsExactly(List.of(6, 5, 4), List.of(3, 2, 1), List.of(0));
+        assertThat(byTurn.values()).containsExactly(List.of(0, 1, 2), List.of(3, 4, 5), List.of(6));
     }
 }

@@ -22,6 +22,11 @@ public record Background(Node node, Flow flow) {
 
     public void ask(
             int shard, StoreRequest.Builder question, Consumer<StoreResponse> answered, Consumer<Cause> failed) {
+        if (shard >= node.roster().shards()) {
+            // Another shard has heard of it before this node.
+            failed.accept(Cause.UNAVAILABLE);
+            return;
+        }
         CallContext context = CallContext.of(flow, Deadline.after(BUDGET, node.loop()), Trace.NONE);
         node.dependency(Tier.STORE)
                 .call(new Call(context, shard, question.build().toByteArray()), reply -> {

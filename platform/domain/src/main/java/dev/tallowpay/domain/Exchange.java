@@ -7,12 +7,15 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Holding;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
@@ -28,20 +31,22 @@ import java.util.function.Consumer;
  *
  * @param writer the node's one writer. Finish a message before calling anything that may write another.
  */
-public record Exchange(Call call, RequestView view, Service store, FieldWriter writer, Consumer<Reply> done) {
+public record Exchange(
+        Call call, RequestView view, Service store, Routing routing, FieldWriter writer, Consumer<Reply> done) {
     private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
 
     /** Gives each call to the handler from now on, and tells callers so. */
     public static void serve(Node node, Consumer<Exchange> handler) {
-        node.serve(service(node, handler));
+        node.serve(service(node, new Routing(node), handler));
         node.advertise(Standing.SERVING);
     }
 
     /** For a node that serves other calls too. */
-    public static Service service(Node node, Consumer<Exchange> handler) {
+    public static Service service(Node node, Routing routing, Consumer<Exchange> handler) {
         Service store = node.dependency(Tier.STORE);
         var writer = new FieldWriter();
-        return (call, done) -> handler.accept(new Exchange(call, RequestView.of(call.body()), store, writer, done));
+        return (call, done) ->
+                handler.accept(new Exchange(call, RequestView.of(call.body()), store, routing, writer, done));
     }
 
     /** Parses the whole request, each time. Operations that are common read the {@link #view}. */
@@ -93,10 +98,18 @@ public record Exchange(Call call, RequestView view, Service store, FieldWriter w
 
     /** Sends a {@link StoreRequest}. The consumer is given the message in the {@link StoreResponse}, and must answer. */
     public void ask(byte[] question, Consumer<Span> answered) {
-        store.call(new Call(call.context(), call.shard(), question), new Question(this, answered));
+        send(question, answered, 0);
     }
 
-    private record Question(Exchange exchange, Consumer<Span> answered) implements Consumer<Reply> {
+    /** The call's own shard is only the gateway's belief. */
+    private void send(byte[] question, Consumer<Span> answered, int waits) {
+        int slot = Placement.slotOf(view.caller().toByteArray());
+        Call asked = new Call(call.context(), routing.shardOfSlot(slot), question);
+        store.call(asked, new Question(this, asked, slot, waits, answered));
+    }
+
+    private record Question(Exchange exchange, Call asked, int slot, int waits, Consumer<Span> answered)
+            implements Consumer<Reply> {
         @Override
         public void accept(Reply reply) {
             if (!(reply instanceof Reply.Answer(byte[] body))) {
@@ -113,8 +126,19 @@ public record Exchange(Call call, RequestView view, Service store, FieldWriter w
                         "The store turned down a checked request: {0}",
                         kind.span().text());
                 exchange.refuse(Cause.UNAVAILABLE);
+            } else if (kind.number() == StoreResponse.NOT_HERE_FIELD_NUMBER) {
+                lookElsewhere(Trusted.parse(Holding.parser(), kind.span()));
             } else {
                 answered.accept(kind.span());
+            }
+        }
+
+        private void lookElsewhere(Holding holding) {
+            exchange.routing.learn(holding);
+            if (!exchange.routing.tryAgain(
+                    slot, asked.shard(), waits, more -> exchange.send(asked.body(), answered, more))) {
+                // Not OVERLOADED: the shard still has room for other callers.
+                exchange.refuse(Cause.UNFAIR);
             }
         }
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
@@ -79,7 +80,8 @@ final class Courier {
     }
 
     private void deliver(int destination, List<Consignment> load) {
-        Deliver.Builder deliver = Deliver.newBuilder();
+        Deliver.Builder deliver =
+                Deliver.newBuilder().setEpoch(ThreadLocalRandom.current().nextLong() | 1);
         load.forEach(consignment -> deliver.addParcels(consignment.parcel));
         store.ask(
                 destination,

@@ -35,27 +35,33 @@ final class Relay {
     private final Background store;
     private final Courier courier;
     private final int source;
-    private final int rank;
+    private final Mover mover;
     private final Counter delivered;
 
     /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
     private final BitSet delivering = new BitSet();
 
     private final Receipts.Builder receipts = Receipts.newBuilder();
+    private int rank;
     private boolean moreBehindReceipts;
     private boolean pulling;
     private boolean firstInLine;
     private long lagMillis;
     private long backlog;
 
-    Relay(Loop loop, Background store, Courier courier, int source, int rank, Counter delivered) {
+    Relay(Loop loop, Background store, Courier courier, int source, Counter delivered) {
         this.loop = loop;
         this.store = store;
         this.courier = courier;
         this.source = source;
         this.delivered = delivered;
-        this.rank = rank;
-        firstInLine = rank == 0;
+        mover = new Mover(loop, store, source);
+    }
+
+    /** Its place among the ledgers that pull this shard. */
+    void standAt(int place) {
+        rank = place;
+        firstInLine = place == 0;
     }
 
     /** Whether, at the last pull, the source had not lately heard from a relay of a lower rank. */
@@ -113,6 +119,9 @@ final class Relay {
             deliver(parcel, sends >= BUSY_SENDS || waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
         }
         pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false));
+        if (pulled.getMoveWaits()) {
+            mover.start();
+        }
         pullEnded();
     }
 

@@ -4,12 +4,14 @@ import dev.tallowpay.domain.Background;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Decides how often this ledger looks into each shard's outbox. For each shard the ledgers stand in a
@@ -44,10 +46,13 @@ final class Settlement {
     }
 
     private final List<Duty> duties = new ArrayList<>();
+    private final List<Relay> relays = new ArrayList<>();
+    private final IntFunction<Relay> newRelay;
     private final Loop loop;
-    private final int home;
     private final Gauge lagSeconds;
     private final Gauge backlogSends;
+    private int home;
+    private int ledgers;
     private long ticks;
     private long ticksWatching;
     private boolean stopped;
@@ -66,17 +71,36 @@ final class Settlement {
                 .help("Credits that this ledger carried to their shard, repeats included")
                 .register(node.metrics());
 
-        int shards = node.roster().shards();
-        int ledgers = node.roster().tier(Tier.LEDGER).size();
-        int self = node.self().index();
         loop = node.loop();
-        home = self % shards;
         Background store = new Background(node, Flow.SETTLEMENT);
         Courier courier = new Courier(loop, store);
+        newRelay = shard -> new Relay(loop, store, courier, shard, delivered);
+        assign(node.roster(), node.self().index());
+        node.onRoster(roster -> assign(roster, node.self().index()));
+    }
+
+    /** Forms the lines, at the start and whenever shards or ledgers are added or removed. */
+    private void assign(Roster roster, int self) {
+        int shards = roster.shards();
         // With one shard every credit is made at once, and there is no outbox.
-        for (int shard = 0; shards > 1 && shard < shards; shard++) {
-            int rank = Math.floorMod(self - node.roster().homeLedger(shard), ledgers);
-            Relay relay = new Relay(loop, store, courier, shard, rank, delivered);
+        if (shards == 1
+                || (shards == duties.size()
+                        && ledgers == roster.tier(Tier.LEDGER).size())) {
+            return;
+        }
+        if (duties.isEmpty()) {
+            rest(1);
+        }
+        duties.clear();
+        ledgers = roster.tier(Tier.LEDGER).size();
+        home = self % shards;
+        for (int shard = 0; shard < shards; shard++) {
+            if (shard == relays.size()) {
+                relays.add(newRelay.apply(shard));
+            }
+            int rank = Math.floorMod(self - roster.homeLedger(shard), ledgers);
+            Relay relay = relays.get(shard);
+            relay.standAt(rank);
             if (rank < WATCHERS) {
                 duties.add(new Duty(relay, rank, BACKUP_TICKS, rank));
             } else if (shard == home) {
@@ -85,9 +109,6 @@ final class Settlement {
             } else {
                 duties.add(new Duty(relay, rank, SWEEP_TICKS * (ledgers - WATCHERS), SWEEP_TICKS * rank));
             }
-        }
-        if (!duties.isEmpty()) {
-            rest(1);
         }
     }
 

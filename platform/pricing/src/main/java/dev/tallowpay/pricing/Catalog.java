@@ -5,16 +5,18 @@ import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.Routing;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.Success;
 import dev.tallowpay.domain.WantedPrices;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
-import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Shelves;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.time.Duration;
@@ -22,20 +24,22 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Every merchant's prices. A shard keeps those of all its merchants under one owner, its shelf, so
  * that one query can read the products of many merchants and one scan can walk them all.
  */
 final class Catalog {
-    private record Shelf(String owner, PriceCopy copy, PriceFeed feed, ReadThrough readThrough, Borrower borrower) {}
+    private record Shelf(PriceCopy copy, PriceFeed feed, ReadThrough readThrough, Borrower borrower) {}
 
-    private final Placement placement;
+    private final Routing routing;
     private final List<Shelf> shelves = new ArrayList<>();
     private final Gauge held;
     private final Gauge ageSeconds;
 
-    Catalog(Node node, PricingSettings settings) {
+    Catalog(Node node, Routing routing, PricingSettings settings) {
+        this.routing = routing;
         held = Gauge.builder()
                 .name("tallowpay_catalog_prices")
                 .help("Prices in this node's copy of the catalog")
@@ -49,20 +53,24 @@ final class Catalog {
                 .help("Queries for prices that the copy could not give")
                 .register(node.metrics());
 
-        placement = new Placement(node.roster().shards());
+        addShelves(node, settings, reads);
+        node.onRoster(_ -> addShelves(node, settings, reads));
+        node.loop().every(PriceFeed.PERIOD, this::poll);
+    }
+
+    private void addShelves(Node node, PricingSettings settings, Counter reads) {
         Background store = new Background(node, Flow.PRICE_FEED);
-        for (int shard = 0; shard < placement.shards(); shard++) {
-            String owner = shelfOwner(shard);
-            PriceCopy copy = new PriceCopy(
-                    node.loop().roughClock(), settings.tableBytes() / placement.shards(), settings.salt());
+        int shards = node.roster().shards();
+        for (int shard = shelves.size(); shard < shards; shard++) {
+            Coverage coverage = new Coverage(shard, routing);
+            PriceCopy copy =
+                    new PriceCopy(node.loop().roughClock(), coverage, settings.tableBytes() / shards, settings.salt());
             shelves.add(new Shelf(
-                    owner,
                     copy,
                     new PriceFeed(node.loop(), store, shard, copy),
-                    new ReadThrough(node.loop(), store, shard, owner, copy, settings.prefetchRows(), reads),
+                    new ReadThrough(node.loop(), store, shard, copy, settings.prefetchRows(), reads),
                     new Borrower(node, shard, copy)));
         }
-        node.loop().every(PriceFeed.PERIOD, this::poll);
     }
 
     /** The shelf is on the merchant's own shard, so the price is there in the same atomic step as the key. */
@@ -74,7 +82,7 @@ final class Catalog {
                 .setNumber(change.getPrice())
                 .setPublish(true);
         Send.Builder toShelf = Send.newBuilder()
-                .setOwner(shelf(Span.of(merchant)).owner())
+                .setOwner(Shelves.OWNER)
                 .addMutations(Mutation.newBuilder().setPut(put));
         exchange.write(
                 new Success.Echo(Response.PRICE_SET_FIELD_NUMBER, exchange.view()),
@@ -86,24 +94,52 @@ final class Catalog {
      * will do. A product is called unknown only by a read made after this call.
      */
     void lookUp(BasketView basket, Consumer<Lookup> done) {
-        Shelf shelf = shelf(basket.merchant());
+        lookUp(basket, slotOf(basket), 0, done);
+    }
+
+    private void lookUp(BasketView basket, int slot, int waits, Consumer<Lookup> done) {
+        int shard = routing.shardOfSlot(slot);
+        Shelf shelf = shelves.get(shard);
         shelf.feed().wanted();
-        Lookup.Prices copied = shelf.copy().find(basket);
+        Lookup.Prices copied = shelf.copy().find(basket, slot);
         if (copied != null && (shelf.copy().current() || shelf.feed().struggling())) {
             done.accept(copied);
             return;
         }
         shelf.borrower().askIfDue();
-        shelf.readThrough().read(basket.products(), lookup -> {
-            Lookup.Prices fallback =
-                    lookup instanceof Lookup.Failed ? shelf.copy().find(basket) : null;
-            done.accept(fallback != null ? fallback : lookup);
-        });
+        shelf.readThrough()
+                .read(
+                        basket.products(),
+                        slot,
+                        lookup -> {
+                            Lookup.Prices fallback = lookup instanceof Lookup.Failed
+                                    ? shelf.copy().find(basket, slot)
+                                    : null;
+                            done.accept(fallback != null ? fallback : lookup);
+                        },
+                        () -> lookElsewhere(slot, shard, waits, more -> lookUp(basket, slot, more, done), done));
     }
 
     /** From a read made after this call. */
     void readAfresh(BasketView basket, Consumer<Lookup> done) {
-        shelf(basket.merchant()).readThrough().read(basket.products(), done);
+        readAfresh(basket, slotOf(basket), 0, done);
+    }
+
+    private void readAfresh(BasketView basket, int slot, int waits, Consumer<Lookup> done) {
+        int shard = routing.shardOfSlot(slot);
+        shelves.get(shard)
+                .readThrough()
+                .read(
+                        basket.products(),
+                        slot,
+                        done,
+                        () -> lookElsewhere(slot, shard, waits, more -> readAfresh(basket, slot, more, done), done));
+    }
+
+    private void lookElsewhere(int slot, int askedShard, int waits, IntConsumer again, Consumer<Lookup> done) {
+        if (!routing.tryAgain(slot, askedShard, waits, again)) {
+            done.accept(new Lookup.Failed(Cause.UNFAIR));
+        }
     }
 
     /** Only a complete copy is lent. One that is not is completed now, since others wait for it. */
@@ -138,17 +174,7 @@ final class Catalog {
         shelves.forEach(shelf -> shelf.feed().pollIfDue());
     }
 
-    private Shelf shelf(Span merchant) {
-        return shelves.get(placement.shardOfSlot(
-                Placement.slotOf(Party.MERCHANT.subject(merchant).toByteArray())));
-    }
-
-    /** The first of catalog:0, catalog:1, ... that lives on the shard. Part of the on-disk format. */
-    private String shelfOwner(int shard) {
-        for (int n = 0; ; n++) {
-            if (placement.shardOf("catalog:" + n) == shard) {
-                return "catalog:" + n;
-            }
-        }
+    private static int slotOf(BasketView basket) {
+        return Placement.slotOf(Party.MERCHANT.subject(basket.merchant()).toByteArray());
     }
 }

@@ -6,7 +6,10 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Change;
 import dev.tallowpay.store.api.Changes;
+import dev.tallowpay.store.api.Holding;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.Shelves;
+import dev.tallowpay.store.api.Slots;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,27 +19,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The invariant: every price held was in force at {@code position} in the shard's changes or later,
  * and at the instant {@code asOf} the shard had not passed that position. So no price held was
- * replaced before {@code asOf}.
+ * replaced before {@code asOf}, for the slots of the {@link Coverage}: the prices of others may change on another shard.
  */
 final class PriceCopy {
     private static final Duration CURRENT = Duration.ofSeconds(1);
     private static final long NOWHERE = -1;
 
     private final Clock clock;
+    private final Coverage coverage;
     private final PriceTable table;
     private long position = NOWHERE;
     private long asOf;
     private String prefetchedThrough = "";
     private boolean prefetchedAll;
 
-    PriceCopy(Clock clock, long maxBytes, byte[] salt) {
+    PriceCopy(Clock clock, Coverage coverage, long maxBytes, byte[] salt) {
+        this.coverage = coverage;
         this.clock = clock;
         table = new PriceTable(maxBytes, salt);
     }
 
     /** Null if any is missing, or the copy is too old to use. */
-    Lookup.@Nullable Prices find(BasketView basket) {
-        if (Lookup.Prices.tooOld(asOf, clock.nanos())) {
+    Lookup.@Nullable Prices find(BasketView basket, int slot) {
+        if (!coverage.includes(slot) || Lookup.Prices.tooOld(asOf, clock.nanos())) {
             return null;
         }
         long[] prices = new long[basket.lines().size()];
@@ -78,8 +83,11 @@ final class PriceCopy {
 
     /** Takes the answer to a poll from {@link #position}. */
     void follow(Changes changes, long sentAt) {
+        cover(openIn(changes.getHolding()), sentAt);
         if (changes.getReset()) {
             table.clear();
+        }
+        if (coverage.hasSettledAfterGrowing() || changes.getReset()) {
             prefetchedThrough = "";
             prefetchedAll = false;
         }
@@ -96,7 +104,8 @@ final class PriceCopy {
      * Whether rows read at this position may be kept. If the feed has overtaken the read, it may have
      * passed a change to one of them, and would never correct it.
      */
-    boolean accepts(long readPosition, long sentAt) {
+    boolean accepts(long readPosition, Slots open, long sentAt) {
+        cover(open, sentAt);
         if (!started()) {
             position = readPosition;
             asOf = sentAt;
@@ -107,14 +116,18 @@ final class PriceCopy {
     }
 
     /** Only for a read that {@link #accepts} allowed. */
-    void keep(Row row) {
-        put(row, true);
+    void keep(Row row, Slots open) {
+        if (open.contains(Shelves.slotOfRow(row.getName()))) {
+            put(row, true);
+        }
     }
 
     /** Only for a read that {@link #accepts} allowed. */
-    void keepPrefetched(String after, List<Row> rows, boolean more) {
+    void keepPrefetched(String after, List<Row> rows, boolean more, Slots open) {
         for (Row row : rows) {
-            put(row, !table.full());
+            if (open.contains(Shelves.slotOfRow(row.getName()))) {
+                put(row, !table.full());
+            }
         }
         if (after.equals(prefetchedThrough)) {
             prefetchedThrough = rows.isEmpty() ? after : rows.getLast().getName();
@@ -145,6 +158,17 @@ final class PriceCopy {
         table.putAll(lent.getSlots().asReadOnlyByteBuffer(), lent.getTotal());
         prefetchedAll |= lent.getNext() == 0;
         return true;
+    }
+
+    Slots openIn(Holding holding) {
+        return coverage.openIn(holding);
+    }
+
+    /** Every answer that moves {@code asOf} passes here first, and none that was asked for earlier has a say. */
+    private void cover(Slots open, long sentAt) {
+        if (!started() || sentAt - asOf >= 0) {
+            coverage.become(open);
+        }
     }
 
     private void put(Row row, boolean admit) {

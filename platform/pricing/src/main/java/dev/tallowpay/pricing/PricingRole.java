@@ -2,7 +2,9 @@ package dev.tallowpay.pricing;
 
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Routing;
 import dev.tallowpay.domain.WantedPrices;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
@@ -20,10 +22,10 @@ public final class PricingRole implements Role {
     private final Baskets baskets;
     private final Carts carts;
 
-    private PricingRole(Node node, PricingSettings settings) {
+    private PricingRole(Node node, Routing routing, PricingSettings settings) {
         this.node = node;
         ledger = node.dependency(Tier.LEDGER);
-        catalog = new Catalog(node, settings);
+        catalog = new Catalog(node, routing, settings);
         baskets = new Baskets(catalog, ledger);
         carts = new Carts(catalog);
     }
@@ -33,10 +35,14 @@ public final class PricingRole implements Role {
     }
 
     public static Role start(Node node, PricingSettings settings) {
-        PricingRole role = new PricingRole(node, settings);
-        Service attempts = Exchange.service(node, role::handle);
+        Routing routing = new Routing(node);
+        PricingRole role = new PricingRole(node, routing, settings);
+        Service attempts = Exchange.service(node, routing, role::handle);
         node.serve((call, done) -> {
-            if (call.context().flow() == Flow.PRICE_FEED) {
+            if (call.shard() >= node.roster().shards()) {
+                // The caller has heard of a new shard before this node.
+                done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+            } else if (call.context().flow() == Flow.PRICE_FEED) {
                 done.accept(Reply.Answer.of(role.catalog.lend(call.shard(), call.as(WantedPrices.parser()))));
             } else {
                 attempts.call(call, done);

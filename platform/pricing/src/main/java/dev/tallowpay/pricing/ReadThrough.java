@@ -10,6 +10,8 @@ import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.Shelves;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -37,12 +39,11 @@ final class ReadThrough {
     /** A query takes no further waiter once it names this many products. */
     private static final int QUERY_PRODUCTS = 400;
 
-    private record Waiter(List<String> products, Consumer<Lookup> done) {}
+    private record Waiter(List<String> products, int slot, Consumer<Lookup> done, Runnable notHere) {}
 
     private final Loop loop;
     private final Background store;
     private final int shard;
-    private final String owner;
     private final PriceCopy copy;
     private final int prefetchRows;
     private final Counter reads;
@@ -51,17 +52,17 @@ final class ReadThrough {
     private boolean busy;
     private long busySince;
 
-    ReadThrough(Loop loop, Background store, int shard, String owner, PriceCopy copy, int prefetchRows, Counter reads) {
+    ReadThrough(Loop loop, Background store, int shard, PriceCopy copy, int prefetchRows, Counter reads) {
         this.loop = loop;
         this.store = store;
         this.shard = shard;
-        this.owner = owner;
         this.copy = copy;
         this.prefetchRows = prefetchRows;
         this.reads = reads;
     }
 
-    void read(List<String> products, Consumer<Lookup> done) {
+    /** Calls {@code notHere} in place of {@code done} if the merchant's slot is not open on this shard. */
+    void read(List<String> products, int slot, Consumer<Lookup> done, Runnable notHere) {
         if (waiting.size() == MAX_WAITERS) {
             done.accept(new Lookup.Failed(Cause.OVERLOADED));
             return;
@@ -71,7 +72,7 @@ final class ReadThrough {
             done.accept(new Lookup.Failed(Cause.STALLED));
             return;
         }
-        waiting.add(new Waiter(products, done));
+        waiting.add(new Waiter(products, slot, done, notHere));
         if (!busy) {
             next();
         }
@@ -92,7 +93,7 @@ final class ReadThrough {
             served.add(waiting.remove());
             products.addAll(served.getLast().products());
         }
-        Query.Builder query = Query.newBuilder().setOwner(owner);
+        Query.Builder query = Query.newBuilder().setOwner(Shelves.OWNER);
         products.forEach(product -> query.addReads(Read.newBuilder().setRow(product)));
         int rows = fetchingAll ? StoreLimits.PAGE_ITEMS : prefetchRows;
         String prefetchAfter = rows > 0 ? copy.prefetchAfter() : null;
@@ -105,8 +106,16 @@ final class ReadThrough {
                 shard,
                 StoreRequest.newBuilder().setQuery(query),
                 answer -> {
-                    Map<String, Long> prices = absorb(answer.getFindings(), products.size(), prefetchAfter, sentAt);
-                    served.forEach(waiter -> waiter.done().accept(lookUp(waiter.products(), prices, sentAt)));
+                    Slots open = copy.openIn(answer.getFindings().getHolding());
+                    Map<String, Long> prices =
+                            absorb(answer.getFindings(), open, products.size(), prefetchAfter, sentAt);
+                    for (Waiter waiter : served) {
+                        if (open.contains(waiter.slot())) {
+                            waiter.done().accept(lookUp(waiter.products(), prices, sentAt));
+                        } else {
+                            waiter.notHere().run();
+                        }
+                    }
                     next();
                 },
                 cause -> {
@@ -128,20 +137,21 @@ final class ReadThrough {
         }
     }
 
-    private Map<String, Long> absorb(Findings findings, int products, @Nullable String prefetchAfter, long sentAt) {
-        boolean keep = copy.accepts(findings.getChangesPosition(), sentAt);
+    private Map<String, Long> absorb(
+            Findings findings, Slots open, int products, @Nullable String prefetchAfter, long sentAt) {
+        boolean keep = copy.accepts(findings.getChangesPosition(), open, sentAt);
         Map<String, Long> prices = new HashMap<>();
         for (Found found : findings.getFoundList().subList(0, products)) {
             for (Row row : found.getRowsList()) {
                 prices.put(row.getName(), row.getNumber());
                 if (keep) {
-                    copy.keep(row);
+                    copy.keep(row, open);
                 }
             }
         }
         if (keep && prefetchAfter != null) {
             Found page = findings.getFound(products);
-            copy.keepPrefetched(prefetchAfter, page.getRowsList(), page.getMore());
+            copy.keepPrefetched(prefetchAfter, page.getRowsList(), page.getMore(), open);
         }
         return prices;
     }

@@ -63,7 +63,7 @@ public final class StoreRole {
         // Before the log, because RocksDB's lock is what keeps a second process out of the folder.
         DeferredRegistry metrics = new DeferredRegistry();
         StateMachine state = RocksStateMachine.open(
-                folder.state(), folder.seat().shard(), node.roster().shards(), metrics);
+                folder.state(), folder.seat().shard(), node.roster().slots().foundingShards(), metrics);
         try {
             Role replica = Replica.start(node, folder, settings, state, FileLog.SEGMENT_BYTES);
             metrics.moveTo(node.metrics());

@@ -86,7 +86,7 @@ class StoredFormatTest {
         cluster.control().down();
         List<Map.Entry<String, Long>> found = new ArrayList<>();
         try (SavedState saved = SavedState.open(StateFiles.live(state), 0, 1)) {
-            saved.balances((owner, balance) -> found.add(Map.entry(owner, balance)));
+            saved.balances(List.of(), (owner, balance) -> found.add(Map.entry(owner, balance)));
         }
         assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
     }

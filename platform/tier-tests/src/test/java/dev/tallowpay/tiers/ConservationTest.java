@@ -37,7 +37,16 @@ class ConservationTest {
 
     @Property(tries = 25, seed = "4", shrinking = ShrinkingMode.OFF)
     void everyKeyMovesItsMoneyOnceOrNever(@ForAll long seed) throws IOException {
-        try (World world = new World(seed, 2, 4, 3)) {
+        trade(seed, 3, false);
+    }
+
+    @Property(tries = 5, seed = "5", shrinking = ShrinkingMode.OFF)
+    void alsoWhileShardsAreAddedAndPartiesMove(@ForAll long seed) throws IOException {
+        trade(seed, 1, true);
+    }
+
+    private static void trade(long seed, int shards, boolean grows) throws IOException {
+        try (World world = new World(seed, 2, 4, shards)) {
             for (int m = 0; m < 4; m++) {
                 world.ask(Calls.setPrice("merchant:m" + m, "p", "tea", PRICE));
             }
@@ -52,12 +61,21 @@ class ConservationTest {
                 int recent = world.random.nextInt(Math.min(5, intentions.size()));
                 attempt(world, intentions.get(intentions.size() - 1 - recent), orders);
                 disturb(world);
+                if (grows && step % 500 == 0) {
+                    world.addShard();
+                }
+                if (grows) {
+                    world.move(intentions.getLast().payee(), world.shards.size() - 1);
+                }
                 world.time.pass(Duration.ofMillis(world.random.nextInt(40)));
             }
             world.network.loss = 0;
             world.network.stragglers = 0;
             world.time.pass(Duration.ofSeconds(10));
             audit(world, intentions, orders);
+            if (grows) {
+                assertThat(intentions).anyMatch(intention -> world.holderOf(intention.payee()) > 0);
+            }
         }
     }
 
@@ -101,7 +119,7 @@ class ConservationTest {
         switch (world.random.nextInt(100)) {
             case 0, 1 -> world.restartLedger(ledger);
             case 2, 3 -> freezeBriefly(world, world.ledgers.get(ledger).host());
-            case 4 -> freezeBriefly(world, world.shards.get(world.random.nextInt(3)).host);
+            case 4 -> freezeBriefly(world, world.shards.get(world.random.nextInt(world.shards.size())).host);
             default -> {}
         }
     }

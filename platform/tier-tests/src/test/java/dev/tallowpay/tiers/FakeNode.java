@@ -10,9 +10,20 @@ import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Consumer;
 
 /** What a tier sees of a {@link World}. */
-record FakeNode(World world, Peer self, Roster roster, Host loop, PrometheusRegistry metrics) implements Node {
+record FakeNode(World world, Peer self, Host loop, PrometheusRegistry metrics) implements Node {
+    @Override
+    public Roster roster() {
+        return world.roster();
+    }
+
+    @Override
+    public void onRoster(Consumer<Roster> listener) {
+        world.onRoster(listener);
+    }
+
     @Override
     public Service dependency(Tier tier) {
         return (call, done) -> world.route(loop, tier, call, done);

@@ -2,8 +2,12 @@ package dev.tallowpay.tiers;
 
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.sim.VirtualTime;
+import dev.tallowpay.store.api.Giving;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,6 +37,13 @@ final class Shard implements AutoCloseable {
             done.accept(new Reply.Answer(answer));
         };
         host.every(Duration.ofMillis(100), state::maintain);
+    }
+
+    Giving give(Move move) {
+        return Trusted.parse(
+                        StoreResponse.parser(),
+                        serve(StoreRequest.newBuilder().setGive(move).build().toByteArray()))
+                .getGiving();
     }
 
     private byte[] serve(byte[] request) {

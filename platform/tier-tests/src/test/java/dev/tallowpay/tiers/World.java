@@ -17,7 +17,9 @@ import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.sim.VirtualTime;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreRequest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -60,8 +62,9 @@ final class World implements AutoCloseable {
 
     private final Path folder = Files.createTempDirectory("tallowpay-tiers");
     private final Host gateway = new Host(time);
-    private final Roster roster;
+    private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
     private final Map<StoreRequest.KindCase, Integer> served = new EnumMap<>(StoreRequest.KindCase.class);
+    private Roster roster;
     private int attempts;
 
     World(long seed, int pricingNodes, int ledgerNodes, int shardCount) throws IOException {
@@ -79,10 +82,7 @@ final class World implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList());
         for (int i = 0; i < shardCount; i++) {
-            shards.add(new Shard(time, folder.resolve("shard-" + i), i, shardCount, (call, request) -> {
-                served.merge(request.getKindCase(), 1, Integer::sum);
-                onServed.accept(call, request);
-            }));
+            startShard();
         }
         for (int i = 0; i < ledgerNodes; i++) {
             ledgers.add(startLedger(i));
@@ -90,6 +90,47 @@ final class World implements AutoCloseable {
         for (int i = 0; i < pricingNodes; i++) {
             pricing.add(startPricing(i, settings));
         }
+    }
+
+    /** It holds no slots, and the map never says that it does. */
+    void addShard() throws IOException {
+        startShard();
+        roster = new Roster(
+                Stream.of(
+                                roster.tier(Tier.PRICING),
+                                roster.tier(Tier.LEDGER),
+                                slots(Tier.STORE, shards.size() * Roster.REPLICAS))
+                        .flatMap(List::stream)
+                        .toList(),
+                roster.slots());
+        rosterListeners.forEach(listener -> listener.accept(roster));
+    }
+
+    /** Begins to move the subject's slot, unless its shard is busy with another move or is not below the target. */
+    void move(String subject, int target) {
+        shards.get(holderOf(subject))
+                .give(Move.newBuilder()
+                        .setTarget(target)
+                        .setSlots(Slots.of(IntStream.of(Placement.slotOf(subject)))
+                                .toBytes())
+                        .build());
+    }
+
+    int holderOf(String subject) {
+        return shards.stream()
+                .mapToInt(shard -> Placement.parse(
+                                shard.give(Move.getDefaultInstance()).getPlacement())
+                        .shardOf(subject))
+                .max()
+                .orElseThrow();
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    void onRoster(Consumer<Roster> listener) {
+        rosterListeners.add(listener);
     }
 
     void restartPricing(int index, PricingSettings settings) {
@@ -184,6 +225,14 @@ final class World implements AutoCloseable {
         Folders.delete(folder);
     }
 
+    private void startShard() throws IOException {
+        int number = shards.size();
+        shards.add(new Shard(time, folder.resolve("shard-" + number), number, placement.shards(), (call, request) -> {
+            served.merge(request.getKindCase(), 1, Integer::sum);
+            onServed.accept(call, request);
+        }));
+    }
+
     private Member startPricing(int index, PricingSettings settings) {
         FakeNode node = node(Tier.PRICING, index);
         return new Member(node.loop(), PricingRole.start(node, settings));
@@ -195,7 +244,7 @@ final class World implements AutoCloseable {
     }
 
     private FakeNode node(Tier tier, int index) {
-        return new FakeNode(this, roster.tier(tier).get(index), roster, new Host(time), new PrometheusRegistry());
+        return new FakeNode(this, roster.tier(tier).get(index), new Host(time), new PrometheusRegistry());
     }
 
     private static List<Peer> slots(Tier tier, int count) {

@@ -66,7 +66,7 @@ public final class Groups {
         }
     }
 
-    Slot leader(int group) throws IOException {
+    public Slot leader(int group) throws IOException {
         return leading(group).slot();
     }
 

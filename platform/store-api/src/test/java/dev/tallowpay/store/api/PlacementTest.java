@@ -1,8 +1,12 @@
 package dev.tallowpay.store.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,5 +20,23 @@ class PlacementTest {
             owners[placement.shardOf("shopper:s" + i)]++;
         }
         assertThat(Arrays.stream(owners)).allSatisfy(count -> assertThat(count).isBetween(19_400, 20_600));
+    }
+
+    @Test
+    void tablesMergeToTheLatestOfEachSlotInAnyOrder() {
+        Placement founding = new Placement(2);
+        Placement one = founding.with(Slots.of(IntStream.of(0, 7)), 2);
+        Placement other = founding.with(Slots.of(IntStream.of(7, 4095)), 3);
+
+        Placement merged = Placement.parse(one.toBytes()).merge(other);
+
+        assertThat(merged).isEqualTo(other.merge(one).merge(founding));
+        assertThat(IntStream.of(0, 1, 7, 4094, 4095).map(merged::shardOfSlot)).containsExactly(2, 0, 3, 1, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"00", "10000000", "0fffffff", "0005000100040001"})
+    void bytesThatAreNoTableAreRefused(String hex) {
+        assertThatIllegalArgumentException().isThrownBy(() -> Placement.parse(ByteString.fromHex(hex)));
     }
 }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** One shard's part of a cut: a checkpoint, and the questions that it answers. All of them wait for the disk. */
-record Pin(Path folder, int shard, int shards) {
+record Pin(Path folder, int shard, int shards, int foundingShards) {
     private static final int CHUNK_BYTES = 1 << 20;
 
     Pinned describe(long index) throws IOException {
@@ -43,6 +43,9 @@ record Pin(Path folder, int shard, int shards) {
     /** Takes what each shard recollects of this one. */
     Comparison compare(List<ByteString> recollections) throws IOException {
         try (SavedState state = open()) {
+            if (Math.max(shards, state.shards()) > recollections.size()) {
+                throw new IOException("the cluster has grown to more store groups than this folder's topology has");
+            }
             return Comparison.newBuilder()
                     .addAllWitnesses(others().filter(other -> !state.holds(other, recollections.get(other)))
                             .boxed()
@@ -56,7 +59,7 @@ record Pin(Path folder, int shard, int shards) {
         Map<String, Tally> balances = new HashMap<>();
         Tally inTransit = new Tally();
         try (SavedState state = open()) {
-            state.balances((owner, balance) -> {
+            state.balances(recollections, (owner, balance) -> {
                 if (Thread.currentThread().isInterrupted()) {
                     throw new CancellationException("nobody waits for the sums");
                 }
@@ -89,7 +92,7 @@ record Pin(Path folder, int shard, int shards) {
     }
 
     private SavedState open() throws IOException {
-        return SavedState.open(folder, shard, shards);
+        return SavedState.open(folder, shard, foundingShards);
     }
 
     private IntStream others() {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.cut;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.store.api.cut.Pinned;
 import dev.tallowpay.store.api.cut.Sums;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +43,15 @@ final class Pins {
     private final CheckpointSource source;
     private final Path folder;
     private final int shard;
-    private final int shards;
+    private final Supplier<Roster> roster;
     private final Map<String, Leased> byCut = new ConcurrentHashMap<>();
 
     /** The folder must be on the state's file system, and is expected to be emptied at each start. */
-    Pins(CheckpointSource source, Path folder, int shard, int shards) {
+    Pins(CheckpointSource source, Path folder, int shard, Supplier<Roster> roster) {
         this.source = source;
         this.folder = folder;
         this.shard = shard;
-        this.shards = shards;
+        this.roster = roster;
     }
 
     /** Takes a checkpoint once the replica has applied this index. It replaces an earlier one of the same cut. */
@@ -62,7 +64,11 @@ final class Pins {
             LockSupport.parkNanos(POLL.toNanos());
         }
         drop(cut);
-        Pin pin = new Pin(folder.resolve("cut-" + Long.parseUnsignedLong(cut)), shard, shards);
+        Pin pin = new Pin(
+                folder.resolve("cut-" + Long.parseUnsignedLong(cut)),
+                shard,
+                roster.get().shards(),
+                roster.get().slots().foundingShards());
         Leased leased = new Leased(pin);
         try {
             return pin.describe(source.checkpoint(pin.folder()));

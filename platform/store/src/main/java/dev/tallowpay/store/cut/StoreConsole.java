@@ -11,18 +11,21 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Trace;
+import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** A replica's side of {@code backup}, {@code books} and {@code accept-loss}. A command's second word names its cut. */
+/** A replica's side of {@code backup}, {@code books}, growth and {@code accept-loss}. A command's second word names its cut. */
 public final class StoreConsole implements Console {
     private static final byte[] DONE = {};
     private static final Duration SWEEP = Duration.ofSeconds(5);
@@ -40,7 +43,7 @@ public final class StoreConsole implements Console {
         this.node = node;
         shard = node.self().index() / Roster.REPLICAS;
         hold = new SettlementHold(replica, node.loop());
-        pins = new Pins(source, scratch, shard, node.roster().shards());
+        pins = new Pins(source, scratch, shard, node::roster);
         node.loop().every(SWEEP, () -> {
             if (!pins.isEmpty()) {
                 threads.execute(pins::dropAbandoned);
@@ -64,6 +67,9 @@ public final class StoreConsole implements Console {
                 yield CompletableFuture.completedFuture(DONE);
             }
             case "accept-loss" -> write(StoreRequest.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+            case "give" ->
+                write(StoreRequest.newBuilder()
+                        .setGive(Trusted.parse(Move.parser(), HexFormat.of().parseHex(words.get(1)))));
             default -> offTheLoop(() -> onDisk(words.getFirst(), words.get(1), words.subList(2, words.size())));
         };
     }
@@ -90,8 +96,8 @@ public final class StoreConsole implements Console {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         var context = CallContext.of(Flow.SETTLEMENT, Deadline.after(WRITE_LIMIT, node.loop()), new Trace(0, 0));
         hold.call(new Call(context, shard, request.build().toByteArray()), reply -> {
-            if (reply instanceof Reply.Answer) {
-                result.complete(DONE);
+            if (reply instanceof Reply.Answer(byte[] body)) {
+                result.complete(body);
             } else {
                 result.completeExceptionally(new IOException("the write ended as " + reply));
             }

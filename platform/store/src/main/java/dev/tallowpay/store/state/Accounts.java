@@ -6,7 +6,7 @@ import dev.tallowpay.store.state.records.HeadRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +25,16 @@ final class Accounts {
     private final HeadCache cache;
     private final ShardKeyFilter filter;
 
-    /** By an owner's key: the head that holds its account as format 1 left it. */
-    private final Function<byte[], HeadRecord> formerHeads;
+    private final Origins origins;
+    private final Heads heads;
 
     Accounts(Storage storage) {
         archive = storage.archive();
         journal = archive.journal();
         cache = storage.accounts();
         filter = storage.archiveFilter();
-        formerHeads =
-                storage.stored().getAccountsInHeads() ? storage.heads()::get : _ -> HeadRecord.getDefaultInstance();
+        origins = storage.origins();
+        heads = storage.heads();
     }
 
     /** By the owner's key. */
@@ -75,6 +75,25 @@ final class Accounts {
         return position;
     }
 
+    /** Takes over one side of a fact from another shard's journal. Returns where it is. */
+    long adopt(Account account, Fact side) {
+        Standing there = Objects.requireNonNull(side.standingOf(side.subject()));
+        Standing here =
+                new Standing(account.probe(), there.hasBalance(), there.balance(), there.length(), account.lastEntry());
+        long position = journal.append(side.withStanding(here));
+        if (side instanceof Payment payment && payment.credited() != null) {
+            noteCredit(account, here, payment.credit(), position);
+        } else {
+            note(account, here, position);
+        }
+        return position;
+    }
+
+    /** Call when facts have become void. */
+    void forgetCached() {
+        cache.clear();
+    }
+
     /** Whether one fact can change both: not if they are one, or are both new and after the same hash. */
     boolean areApart(Account one, Account other) {
         return hashOf(one.key(), one.probe()) != hashOf(other.key(), other.probe());
@@ -86,7 +105,8 @@ final class Accounts {
         return archive.references()
                 .find(
                         hashOf(StorageKeys.row(key, reference), 0),
-                        position -> journal.read(position) instanceof Payment payment
+                        position -> origins.counts(key, position)
+                                        && journal.read(position) instanceof Payment payment
                                         && payment.credits(StorageKeys.nameOf(key))
                                         && Arrays.equals(payment.credit().reference(), reference)
                                 ? payment.credit()
@@ -102,7 +122,9 @@ final class Accounts {
                     byte[] key = StorageKeys.owner(name);
                     Standing standing = fact.standingOf(name);
                     if (standing != null && hashOf(key, standing.probe()) == hash) {
-                        if (standing.hasBalance() && !unjournaled(key, 0).hasBalance()) {
+                        if (origins.counts(key, position)
+                                && standing.hasBalance()
+                                && !unjournaled(key, 0).hasBalance()) {
                             visitor.accept(StorageKeys.ownerName(key), standing.balance());
                         }
                         return;
@@ -147,6 +169,9 @@ final class Accounts {
             Fact fact = journal.read(position);
             Standing standing = fact.standingOf(StorageKeys.nameOf(key));
             if (standing != null && standing.probe() == probe) {
+                if (!origins.counts(key, position)) {
+                    return unjournaled(key, probe);
+                }
                 Account account = Account.after(fact, position, key, standing);
                 cache.put(key, account.forCache());
                 return account;
@@ -156,7 +181,7 @@ final class Accounts {
 
     /** It is not cached, because another account may yet take its hash. */
     private Account unjournaled(byte[] key, int probe) {
-        HeadRecord head = formerHeads.apply(key);
+        HeadRecord head = origins.accountsInHeads() ? heads.get(key) : HeadRecord.getDefaultInstance();
         boolean hasBalance = (head.getTotalsPresent() & 1) == 1;
         long length =
                 head.getFeedsCount() == 0 ? 0 : head.getFeeds(Transfers.ACCOUNT).getLength();

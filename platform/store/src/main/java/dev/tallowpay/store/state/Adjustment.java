@@ -23,6 +23,21 @@ record Adjustment(byte[] owner, Standing standing, byte @Nullable [] entry) impl
     }
 
     @Override
+    public List<Fact> sides() {
+        return List.of(this);
+    }
+
+    @Override
+    public byte[] subject() {
+        return owner;
+    }
+
+    @Override
+    public Fact withStanding(Standing other) {
+        return new Adjustment(owner, other, entry);
+    }
+
+    @Override
     public boolean hasEntry() {
         return entry != null;
     }

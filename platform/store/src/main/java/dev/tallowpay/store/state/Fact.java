@@ -13,6 +13,15 @@ sealed interface Fact permits Payment, Adjustment {
     @Nullable
     Standing standingOf(byte[] owner);
 
+    /** The same, as one fact for each account. */
+    List<Fact> sides();
+
+    /** For one of the {@link #sides}: whose it is. */
+    byte[] subject();
+
+    /** For one of the {@link #sides}. */
+    Fact withStanding(Standing other);
+
     /** Whether it added an entry to its owners' feeds. */
     boolean hasEntry();
 

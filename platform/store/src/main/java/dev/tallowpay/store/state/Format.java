@@ -8,7 +8,7 @@ import java.security.SecureRandom;
 /** The version of the stored data, and the check that a database is this shard's. */
 final class Format {
     /** Raise it with any change to records.proto, StorageKeys or Placement that older code would misread. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private Format() {}
 
@@ -22,7 +22,7 @@ final class Format {
             return ShardRecord.newBuilder()
                     .setFormat(VERSION)
                     .setShard(id.number())
-                    .setShards(id.shards())
+                    .setShards(id.founding().shards())
                     .setArchive(empty)
                     .setHeadsHashed(true)
                     .build();
@@ -34,14 +34,19 @@ final class Format {
                     .setArchive(empty)
                     .setAccountsInHeads(true)
                     .build();
-        } else if (record.getFormat() != VERSION) {
+        } else if (record.getFormat() < 1 || record.getFormat() > VERSION) {
             throw new IOException("the data is in format %d, and this build reads formats 1 to %d"
                     .formatted(record.getFormat(), VERSION));
         }
-        if (record.getShard() != id.number() || record.getShards() != id.shards()) {
+        if (record.getShard() != id.number()
+                || record.getShards() != id.founding().shards()) {
             throw new OtherShardException(
                     "the data is of shard %d of %d, but the topology makes this node shard %d of %d"
-                            .formatted(record.getShard(), record.getShards(), id.number(), id.shards()));
+                            .formatted(
+                                    record.getShard(),
+                                    record.getShards(),
+                                    id.number(),
+                                    id.founding().shards()));
         }
         return record;
     }

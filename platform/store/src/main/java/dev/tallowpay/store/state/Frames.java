@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** How the journal delimits and checks its records: the length, the record, and a checksum of both and their place. */
 final class Frames {
@@ -24,13 +25,27 @@ final class Frames {
     private Frames() {}
 
     static Fact read(long position, Bytes journal, JournalFiles files) throws IOException {
+        return Fact.unpack(recordOf(frameAt(position, journal, files)), position);
+    }
+
+    static byte[] frameAt(long position, Bytes journal, JournalFiles files) throws IOException {
         byte[] bytes = journal.at(position, FIRST_READ_BYTES);
         int size = sizeOf(bytes);
         bytes = size > bytes.length ? journal.at(position, size) : bytes;
         if (!isIntact(bytes, size, position)) {
             throw new DamageException(files.pathAt(position), "fails its checksum at position " + position);
         }
-        return Fact.unpack(recordOf(bytes), position);
+        return bytes;
+    }
+
+    /** The frame at an offset among other bytes; null if it is cut short or damaged. */
+    static byte @Nullable [] intactAt(byte[] bytes, int offset, long position) {
+        int size = offset < bytes.length ? sizeOf(Arrays.copyOfRange(bytes, offset, offset + 2 * Long.BYTES)) : -1;
+        if (size <= Integer.BYTES + 1 || size > bytes.length - offset) {
+            return null;
+        }
+        byte[] frame = Arrays.copyOfRange(bytes, offset, offset + size);
+        return isIntact(frame, size, position) ? frame : null;
     }
 
     static void pack(Packer out, Packer record, long position) {

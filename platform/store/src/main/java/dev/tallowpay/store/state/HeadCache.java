@@ -167,6 +167,12 @@ final class HeadCache {
         }
     }
 
+    /** Makes every cell look overwritten. */
+    void clear() {
+        endOffers();
+        nextAddress += ringBytes;
+    }
+
     private int find(byte[] key, long hash) {
         for (int entry = candidate(bucket(hash), hash); entry >= 0; entry = candidate(entry + 1, hash)) {
             long address = addressAt(entry);

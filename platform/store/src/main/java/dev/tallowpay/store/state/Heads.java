@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.state.records.HeadRecord;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Owners' heads as they were last saved, through a cache. Many owners have none, which the filter of keys can tell. */
 record Heads(Table table, HeadCache cache, KeyHashes hashes, ShardKeyFilter filter) {
@@ -19,13 +20,26 @@ record Heads(Table table, HeadCache cache, KeyHashes hashes, ShardKeyFilter filt
         return Records.parse(HeadRecord.parser(), head);
     }
 
+    /** With a head that was saved elsewhere; null deletes. */
+    void replace(byte[] key, byte @Nullable [] head) {
+        if (head == null) {
+            table.delete(key);
+            cache.put(key, NONE);
+        } else {
+            put(key, head, true);
+        }
+    }
+
     void put(byte[] key, HeadRecord record, boolean first) {
+        put(key, record.toByteArray(), first);
+    }
+
+    private void put(byte[] key, byte[] head, boolean first) {
         if (first) {
             int hash = StorageKeys.shortHash(key);
             filter.add(hash);
             hashes.add(hash);
         }
-        byte[] head = record.toByteArray();
         table.put(key, head);
         cache.put(key, head);
     }

@@ -3,39 +3,45 @@ package dev.tallowpay.store.state;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
+import dev.tallowpay.store.api.Send;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The receiving half of settlement. A parcel begins with the first send that its source has no receipt for, and a send
- * is made only if it is new here. So parcels may be repeated, overlap or come out of order.
+ * is made only if it is new here. So parcels may be repeated, overlap or come out of order. A send whose owner is not
+ * open here is passed on through the outbox, in the same step, so it is always on exactly one way.
  */
 final class Inbox {
-    private final ShardId shard;
+    private final Holdings shard;
     private final RequestChecks checks;
     private final Mutations mutations;
     private final Links links;
+    private final Outbox outbox;
 
-    Inbox(ShardId shard, RequestChecks checks, Mutations mutations, Links links) {
+    Inbox(Holdings shard, RequestChecks checks, Mutations mutations, Links links, Outbox outbox) {
+        this.outbox = outbox;
         this.shard = shard;
         this.checks = checks;
         this.mutations = mutations;
         this.links = links;
     }
 
-    Receipts deliver(Deliver deliver) {
+    Receipts deliver(Deliver deliver, long nowMillis) {
         List<List<Arrival>> opened =
                 deliver.getParcelsList().stream().map(this::open).toList();
         Receipts.Builder receipts = Receipts.newBuilder();
         for (int i = 0; i < opened.size(); i++) {
-            receipts.addReceipts(take(deliver.getParcels(i), opened.get(i)));
+            receipts.addReceipts(take(deliver.getParcels(i), opened.get(i), deliver.getEpoch(), nowMillis));
         }
         return receipts.build();
     }
 
-    private Receipt.Builder take(Parcel parcel, List<Arrival> sends) {
+    private Receipt.Builder take(Parcel parcel, List<Arrival> sends, long onwardEpoch, long nowMillis) {
+        shard.hearOf(parcel.getSource());
         Link link = links.with(parcel.getSource());
         Lineage received = link.received();
         // A gap that a recollection vouches for is this shard's loss. It is reported, and later sends still settle.
@@ -46,26 +52,37 @@ final class Inbox {
         long epoch = parcel.getRecollection().getAcknowledged().getEpoch();
         mutations.prefetch(sends);
         long sequence = parcel.getFirstSequence() - 1;
-        for (Arrival send : sends) {
+        boolean misdirected = false;
+        for (int i = 0; i < sends.size(); i++) {
+            Arrival send = sends.get(i);
             sequence++;
             if (vouched ? !received.has(send.epoch(), sequence) : sequence == received.sequence() + 1) {
-                mutations.make(send);
+                int next = shard.shardOf(send.ownerKey());
+                if (next == shard.number()) {
+                    mutations.make(send);
+                } else {
+                    Send onward = Records.parse(Send.parser(), parcel.getSends(i));
+                    outbox.add(next, onward.toBuilder().setEpoch(onwardEpoch).build(), nowMillis);
+                    misdirected = true;
+                }
                 link.receive(send.epoch(), sequence, epoch);
             }
             epoch = send.epoch();
         }
+        // A comparison follows each election, so a shard that was rolled back to before a move hears of it again.
+        ByteString news = misdirected || sends.isEmpty() ? shard.news() : ByteString.EMPTY;
         return Receipt.newBuilder()
                 .setSource(parcel.getSource())
                 .setDestination(shard.number())
                 .setEpoch(vouched ? epoch : received.epoch())
                 .setThroughSequence(vouched ? sequence : received.sequence())
-                .setRecollection(link.recollection());
+                .setRecollection(link.recollection().toBuilder().setPlacement(news));
     }
 
     private List<Arrival> open(Parcel parcel) {
         InvalidRequest.unless(
                 parcel.getDestination() == shard.number()
-                        && Integer.compareUnsigned(parcel.getSource(), shard.shards()) < 0,
+                        && Integer.compareUnsigned(parcel.getSource(), Placement.SLOTS) < 0,
                 "a parcel is not for this shard");
         List<Arrival> sends = new ArrayList<>(parcel.getSendsCount());
         for (ByteString bytes : parcel.getSendsList()) {

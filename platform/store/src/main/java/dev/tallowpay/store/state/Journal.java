@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Every {@link Fact}, in order and for good. A fact's position is its offset among all the bytes, and is written once:
@@ -50,6 +51,26 @@ final class Journal implements AutoCloseable {
     Fact read(long position) {
         try {
             return Frames.read(position, this::bytesAt, files);
+        } catch (IOException e) {
+            throw new StorageException("cannot read the journal", e);
+        }
+    }
+
+    /** Visits the facts that begin in a range, which must start with one. Returns where the next begins. */
+    long scan(long from, long until, ObjLongConsumer<Fact> visitor) {
+        try {
+            long position = from;
+            while (position < until) {
+                // One read ends with its file or buffer, and then another begins.
+                long start = position;
+                byte[] bytes = bytesAt(start, (int) (until - start) + Frames.FIRST_READ_BYTES);
+                for (byte[] frame = Frames.frameAt(start, this::bytesAt, files); frame != null; ) {
+                    visitor.accept(Fact.unpack(Frames.recordOf(frame), position), position);
+                    position += Frames.sizeOf(frame);
+                    frame = position < until ? Frames.intactAt(bytes, (int) (position - start), position) : null;
+                }
+            }
+            return position;
         } catch (IOException e) {
             throw new StorageException("cannot read the journal", e);
         }

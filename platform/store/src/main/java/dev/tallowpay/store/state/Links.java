@@ -3,35 +3,34 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.Recollection;
 import dev.tallowpay.store.state.records.LinkRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** This shard's {@link Link} to every shard, and what they add up to. */
 final class Links {
-    private final ShardId shard;
-    private final List<Link> links = new ArrayList<>();
+    private final Holdings shard;
+    private final PerShard<Link> links;
     private long term;
     private boolean lostHistory;
 
-    Links(ShardId shard, Table table, List<Feed> outgoing, ShardRecord stored) {
+    Links(Holdings shard, Table table, PerShard<Feed> outgoing, ShardRecord stored) {
         this.shard = shard;
-        for (int other = 0; other < shard.shards(); other++) {
+        links = new PerShard<>(other -> {
             byte[] record = table.get(StorageKeys.link(other));
             long delivered = other < stored.getDeliveredThroughCount() ? stored.getDeliveredThrough(other) : 0;
-            links.add(new Link(
+            return new Link(
                     table,
                     other,
                     record == null
-                            ? Link.firstRecord(outgoing.get(other), delivered)
-                            : Records.parse(LinkRecord.parser(), record)));
-        }
+                            ? Link.firstRecord(outgoing.of(other), delivered)
+                            : Records.parse(LinkRecord.parser(), record));
+        });
         term = stored.getAppliedTerm();
-        lostHistory = links.stream().anyMatch(Link::lostHistory);
+        lostHistory = all().anyMatch(Link::lostHistory);
     }
 
     Link with(int other) {
-        return links.get(other);
+        return links.of(other);
     }
 
     long term() {
@@ -57,7 +56,7 @@ final class Links {
     }
 
     void acceptLoss() {
-        links.forEach(Link::acceptLoss);
+        all().forEach(Link::acceptLoss);
         lostHistory = false;
     }
 
@@ -69,10 +68,14 @@ final class Links {
     }
 
     void save() {
-        links.forEach(Link::save);
+        all().forEach(Link::save);
     }
 
     private IntStream others() {
-        return IntStream.range(0, links.size()).filter(other -> other != shard.number());
+        return IntStream.range(0, shard.shards()).filter(other -> other != shard.number());
+    }
+
+    private Stream<Link> all() {
+        return IntStream.range(0, shard.shards()).mapToObj(this::with);
     }
 }

@@ -5,6 +5,7 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Pull;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipt;
@@ -27,10 +28,10 @@ final class Outbox {
 
     private static final long RANK_MEMORY_MILLIS = 1000;
 
-    private final ShardId shard;
+    private final Holdings shard;
     private final Links links;
     private final FieldWriter writer = new FieldWriter();
-    private final List<OutboxStream> streams;
+    private final PerShard<OutboxStream> streams;
 
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
     private int turn;
@@ -40,19 +41,19 @@ final class Outbox {
 
     private long bestRankSeenMillis;
 
-    Outbox(ShardId shard, List<Feed> feeds, Links links) {
+    Outbox(Holdings shard, PerShard<Feed> feeds, Links links) {
         this.shard = shard;
         this.links = links;
-        this.streams = feeds.stream().map(OutboxStream::new).toList();
+        this.streams = new PerShard<>(destination -> new OutboxStream(feeds.of(destination)));
     }
 
     boolean isFull(int destination) {
-        return streams.get(destination).backlog() >= StoreLimits.BACKLOG_SENDS;
+        return streams.of(destination).backlog() >= StoreLimits.BACKLOG_SENDS;
     }
 
     void add(int destination, Send send, long nowMillis) {
         long epoch = epochOfNext(destination, send.getEpoch());
-        streams.get(destination)
+        streams.of(destination)
                 .add(send.toBuilder()
                         .setEpoch(epoch)
                         .setLogTimeMillis(nowMillis)
@@ -61,11 +62,11 @@ final class Outbox {
     }
 
     void add(int destination, FlatCredit credit, long proposedEpoch, long nowMillis) {
-        streams.get(destination).add(credit.asSend(writer, epochOfNext(destination, proposedEpoch), nowMillis));
+        streams.of(destination).add(credit.asSend(writer, epochOfNext(destination, proposedEpoch), nowMillis));
     }
 
     private long epochOfNext(int destination, long proposed) {
-        return links.with(destination).send(streams.get(destination).lastSequence() + 1, proposed, links.term());
+        return links.with(destination).send(streams.of(destination).lastSequence() + 1, proposed, links.term());
     }
 
     Pulled pull(Pull pull, long nowMillis) {
@@ -76,12 +77,12 @@ final class Outbox {
         Pulled.Builder pulled = Pulled.newBuilder().setOutranked(pull.getRank() > bestRank);
         // A backup that took fresh sends would only split the first relay's parcels.
         long leastAgeMillis = pulled.getOutranked() ? Integer.toUnsignedLong(pull.getLeaseMillis()) : 0;
-        int pages = pulled.getOutranked() ? 1 : Math.ceilDiv(PULL_PAGES, Math.max(1, streams.size() - 1));
+        int pages = pulled.getOutranked() ? 1 : Math.ceilDiv(PULL_PAGES, Math.max(1, shard.shards() - 1));
         int bytes = 0;
-        for (int i = 0; i < streams.size() && bytes < PULL_BYTES; i++) {
+        for (int i = 0; i < shard.shards() && bytes < PULL_BYTES; i++) {
             int destination = turn;
-            turn = (turn + 1) % streams.size();
-            OutboxStream stream = streams.get(destination);
+            turn = (turn + 1) % shard.shards();
+            OutboxStream stream = streams.of(destination);
             if (stream.isLeased(nowMillis) || pull.getSkipDestinationsList().contains(destination)) {
                 continue;
             }
@@ -105,23 +106,28 @@ final class Outbox {
         return Parcel.newBuilder()
                 .setSource(shard.number())
                 .setDestination(destination)
-                .setFirstSequence(streams.get(destination).acknowledgedThrough() + 1)
+                .setFirstSequence(streams.of(destination).acknowledgedThrough() + 1)
                 .setRecollection(links.with(destination).recollection());
     }
 
     void acknowledge(Receipts receipts) {
+        List<Placement> placements = new ArrayList<>();
         for (Receipt receipt : receipts.getReceiptsList()) {
             boolean wasSent = receipt.getSource() == shard.number()
-                    && Integer.compareUnsigned(receipt.getDestination(), streams.size()) < 0
+                    && Integer.compareUnsigned(receipt.getDestination(), shard.shards()) < 0
                     && Long.compareUnsigned(
                                     receipt.getThroughSequence(),
-                                    streams.get(receipt.getDestination()).lastSequence())
+                                    streams.of(receipt.getDestination()).lastSequence())
                             <= 0
                     && links.with(receipt.getDestination()).sent().has(markOf(receipt));
             InvalidRequest.unless(wasSent, "a receipt is for sends that this shard never made");
+            if (!receipt.getRecollection().getPlacement().isEmpty()) {
+                placements.add(Holdings.placementIn(receipt.getRecollection().getPlacement()));
+            }
         }
+        placements.forEach(shard::learn);
         for (Receipt receipt : receipts.getReceiptsList()) {
-            streams.get(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
+            streams.of(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
             links.with(receipt.getDestination()).acknowledge(markOf(receipt));
             if (receipt.hasRecollection()) {
                 links.compare(receipt.getDestination(), receipt.getRecollection());
@@ -139,8 +145,8 @@ final class Outbox {
     /** Of the streams that are not empty. */
     List<Backlog> backlogs(long nowMillis) {
         List<Backlog> backlogs = new ArrayList<>();
-        for (int destination = 0; destination < streams.size(); destination++) {
-            OutboxStream stream = streams.get(destination);
+        for (int destination = 0; destination < shard.shards(); destination++) {
+            OutboxStream stream = streams.of(destination);
             if (stream.backlog() > 0) {
                 backlogs.add(Backlog.newBuilder()
                         .setDestination(destination)

@@ -72,7 +72,7 @@ final class Owner {
     List<ByteString> readFeed(int number, long after, int limit) {
         Page<ByteString> page = new Page<>(limit);
         long inHead = 0;
-        if (number != Transfers.ACCOUNT || storage.stored().getAccountsInHeads()) {
+        if (number != Transfers.ACCOUNT || storage.origins().accountsInHeads()) {
             head().fill(page, number, after);
             inHead = head().feedLength(number);
         }

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.api.Shelves;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,15 +15,18 @@ final class Owners {
     private final Storage storage;
     private final Accounts accounts;
     private final Statements statements;
+    private final String shelf;
     private final Map<String, Owner> touched = new HashMap<>();
 
-    Owners(Storage storage, Accounts accounts, Statements statements) {
+    Owners(Storage storage, Accounts accounts, Statements statements, String shelf) {
+        this.shelf = shelf;
         this.storage = storage;
         this.accounts = accounts;
         this.statements = statements;
     }
 
-    Owner forWriting(String name) {
+    Owner forWriting(String asked) {
+        String name = storedName(asked);
         Owner owner = touched.get(name);
         if (owner == null) {
             owner = load(name);
@@ -32,7 +36,8 @@ final class Owners {
     }
 
     /** Keeps no objects, so reads alone never make a save due. */
-    Owner forReading(String name) {
+    Owner forReading(String asked) {
+        String name = storedName(asked);
         Owner owner = touched.get(name);
         return owner == null ? load(name) : owner;
     }
@@ -47,6 +52,10 @@ final class Owners {
     void save() {
         touched.values().forEach(Owner::save);
         touched.clear();
+    }
+
+    private String storedName(String name) {
+        return Shelves.isShelf(name) ? shelf : name;
     }
 
     private Owner load(String name) {

@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** The once-keys of the transfers that were made. Each is kept in its {@link Payment}. */
 final class PaidKeys {
     private final Archive archive;
+    private final Origins origins;
     private final ShardKeyFilter filter;
     private final StateMetrics metrics;
 
-    PaidKeys(Archive archive, ShardKeyFilter filter, StateMetrics metrics) {
+    PaidKeys(Archive archive, Origins origins, ShardKeyFilter filter, StateMetrics metrics) {
         this.archive = archive;
+        this.origins = origins;
         this.filter = filter;
         this.metrics = metrics;
     }
@@ -34,8 +36,12 @@ final class PaidKeys {
         if (!filter.mayContainIndexed(hash)) {
             return null;
         }
-        FlatKey found =
-                archive.keys().find(hash, position -> confirm(archive.journal().read(position), storageKey));
+        FlatKey found = archive.keys()
+                .find(
+                        hash,
+                        position -> origins.counts(storageKey, position)
+                                ? confirm(archive.journal().read(position), storageKey)
+                                : null);
         if (found == null) {
             metrics.searchedInVain();
         }

@@ -36,6 +36,25 @@ record Payment(
     }
 
     @Override
+    public List<Fact> sides() {
+        return debit == null || credited == null
+                ? List.of(this)
+                : List.of(new Payment(credit, debit, null), new Payment(credit, null, credited));
+    }
+
+    @Override
+    public byte[] subject() {
+        return debit == null ? credit.payee() : credit.payer();
+    }
+
+    @Override
+    public Fact withStanding(Standing other) {
+        return debit == null
+                ? new Payment(credit, null, other)
+                : new Payment(credit, new Debit(debit.once(), other), null);
+    }
+
+    @Override
     public boolean hasEntry() {
         return true;
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The short way to make a {@link Transfer}. Any that is not simply made is left to its general form. */
 final class Payments {
-    private final ShardId shard;
+    private final Holdings shard;
     private final Accounts accounts;
     private final OnceKeys keys;
     private final PaidKeys paid;
@@ -16,7 +16,8 @@ final class Payments {
     private final Transactions transactions;
     private final FieldWriter writer = new FieldWriter();
 
-    Payments(ShardId shard, Accounts accounts, OnceKeys keys, PaidKeys paid, Outbox outbox, Transactions transactions) {
+    Payments(
+            Holdings shard, Accounts accounts, OnceKeys keys, PaidKeys paid, Outbox outbox, Transactions transactions) {
         this.shard = shard;
         this.accounts = accounts;
         this.keys = keys;
@@ -45,7 +46,9 @@ final class Payments {
     /** Returns false, with nothing changed, unless the key is new and the money is moved. */
     boolean tryToMake(FlatTransfer transfer, long nowMillis) {
         int destination = shard.shardOf(transfer.payeeKey());
-        if (transactions.obstacleTo(destination) != null
+        // The transfer was checked ahead of time, and a command since may have frozen its slot.
+        if (shard.shardOf(transfer.payerKey()) != shard.number()
+                || transactions.obstacleTo(destination) != null
                 || keys.find(transfer.payerKey(), transfer.onceKey()) != null) {
             return false;
         }

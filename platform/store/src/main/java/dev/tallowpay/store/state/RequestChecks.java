@@ -7,6 +7,7 @@ import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Transaction;
 import java.util.List;
@@ -16,9 +17,9 @@ import java.util.List;
  * applied again after a restart, so one that could throw halfway would stop the shard for good.
  */
 final class RequestChecks {
-    private final ShardId shard;
+    private final Holdings shard;
 
-    RequestChecks(ShardId shard) {
+    RequestChecks(Holdings shard) {
         this.shard = shard;
     }
 
@@ -50,7 +51,7 @@ final class RequestChecks {
     }
 
     void checkDelivered(Arrival send) {
-        checkLocal(send.ownerKey());
+        checkOwner(send.ownerKey());
         checkMutations(send.mutations());
     }
 
@@ -61,12 +62,18 @@ final class RequestChecks {
     }
 
     void checkLocal(String owner) {
-        checkLocal(StorageKeys.owner(owner));
+        if (Shelves.isShelf(owner)) {
+            checkOwner(StorageKeys.owner(owner));
+        } else {
+            checkLocal(StorageKeys.owner(owner));
+        }
     }
 
     private void checkLocal(byte[] ownerKey) {
         checkOwner(ownerKey);
-        InvalidRequest.unless(shard.shardOf(ownerKey) == shard.number(), "the owner is on another shard");
+        if (shard.shardOf(ownerKey) != shard.number()) {
+            throw new NotHere();
+        }
     }
 
     private static void checkSize(int bytes) {

@@ -66,11 +66,11 @@ public final class RocksStateMachine implements StateMachine {
      *
      * @throws IOException also if the folder holds another format or another shard
      */
-    public static StateMachine open(Path folder, int shard, int shards, PrometheusRegistry registry)
+    public static StateMachine open(Path folder, int shard, int foundingShards, PrometheusRegistry registry)
             throws IOException {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
         return new RocksStateMachine(
-                folder, new ShardId(shard, new Placement(shards)), memory, IndexBlock.HASH_BITS, registry);
+                folder, new ShardId(shard, new Placement(foundingShards)), memory, IndexBlock.HASH_BITS, registry);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Recollection;
 import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.state.records.HeadRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
 
 /**
  * A checkpoint, opened only to be read. This is all that backups and the trial balance know of the stored format. A
@@ -26,31 +26,36 @@ public final class SavedState implements AutoCloseable {
 
     private final Database database;
     private final Arena memory;
-    private final List<Feed> outgoing;
+    private final Table table;
+    private final PerShard<Feed> outgoing;
+    private final Holdings holdings;
     private final Links links;
     private final Archive archive;
     private final Accounts accounts;
 
-    private SavedState(Path folder, Database database, Arena memory, ShardId id) throws IOException {
+    private SavedState(Path folder, Database database, Arena memory, ShardId id, int hashBits) throws IOException {
         this.database = database;
         this.memory = memory;
-        Table table = new Table(database, memory);
+        table = new Table(database, memory);
         ShardRecord record = Format.check(table, id);
         ShardFeeds feeds = new ShardFeeds(table);
-        outgoing = IntStream.range(0, id.shards())
-                .mapToObj(destination -> feeds.open(StorageKeys.outbox(destination)))
-                .toList();
-        links = new Links(id, table, outgoing, record);
-        archive = Archive.open(folder, record.getArchive(), IndexBlock.HASH_BITS, memory);
+        outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
+        holdings = new Holdings(id, table);
+        links = new Links(holdings, table, outgoing, record);
+        archive = Archive.open(folder, record.getArchive(), hashBits, memory);
         accounts = new Accounts(Storage.of(record, table, archive, MEMORY, memory));
     }
 
+    public static SavedState open(Path checkpoint, int shard, int foundingShards) throws IOException {
+        return open(checkpoint, new ShardId(shard, new Placement(foundingShards)), IndexBlock.HASH_BITS);
+    }
+
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
-    public static SavedState open(Path checkpoint, int shard, int shards) throws IOException {
+    static SavedState open(Path checkpoint, ShardId id, int hashBits) throws IOException {
         Database database = Database.openReadOnly(checkpoint, MEMORY);
         Arena memory = Arena.ofConfined();
         try {
-            return new SavedState(checkpoint, database, memory, new ShardId(shard, new Placement(shards)));
+            return new SavedState(checkpoint, database, memory, id, hashBits);
         } catch (IOException | StorageException e) {
             memory.close();
             database.close();
@@ -58,29 +63,55 @@ public final class SavedState implements AutoCloseable {
         }
     }
 
-    /** What this shard has settled with another, in a form that only that shard's state can read. */
+    /** The shards that it has heard of. A cut that lacks any of them is none. */
+    public int shards() {
+        return holdings.shards();
+    }
+
+    /** What this shard has settled with another, and where it knows slots to be, in a form that only a state can read. */
     public ByteString recollectionOf(int other) {
-        return links.with(other).recollection().toByteString();
+        return links.with(other).recollection().toBuilder()
+                .setPlacement(holdings.news())
+                .setAttempt(Imports.latestFrom(other, table).getAttempt())
+                .build()
+                .toByteString();
     }
 
-    /** Whether this state has made every send that the other has received, and received all that it has let go of. */
+    /**
+     * Whether this state has made every send that the other has received, and received all that it has let go of; and
+     * likewise with slots.
+     */
     public boolean holds(int other, ByteString itsRecollection) {
-        return links.with(other).holds(Records.parse(Recollection.parser(), itsRecollection));
+        Recollection its = Records.parse(Recollection.parser(), itsRecollection);
+        return links.with(other).holds(its)
+                && holdings.fitsWith(other, Placement.parse(its.getPlacement()), its.getAttempt());
     }
 
-    /** Visits every owner whose balance has ever moved. */
-    public void balances(ObjLongConsumer<String> visitor) {
-        accounts.balancesSinceFormatOne(visitor);
-        for (int slot = 0; slot < Placement.SLOTS; slot++) {
-            database.scanUncached(StorageKeys.headsOf(slot), (key, value) -> {
-                HeadRecord head = Records.parse(HeadRecord.parser(), value);
-                if ((head.getTotalsPresent() & 1) != 0) {
-                    String owner = StorageKeys.ownerName(key);
-                    visitor.accept(owner, accounts.find(key).balance());
-                }
-                return true;
-            });
-        }
+    /**
+     * Visits every owner whose balance has ever moved.
+     *
+     * @param recollections those of all shards. They tell whether a slot that is frozen here has arrived there
+     */
+    public void balances(List<ByteString> recollections, ObjLongConsumer<String> visitor) {
+        Slots own = recollections.stream()
+                .map(bytes -> Placement.parse(
+                        Records.parse(Recollection.parser(), bytes).getPlacement()))
+                .reduce(holdings.placement(), Placement::merge)
+                .slotsOf(holdings.number());
+        accounts.balancesSinceFormatOne((owner, balance) -> {
+            if (own.contains(Placement.slotOf(owner))) {
+                visitor.accept(owner, balance);
+            }
+        });
+        own.stream()
+                .forEach(slot -> database.scanUncached(StorageKeys.headsOf(slot), (key, value) -> {
+                    HeadRecord head = Records.parse(HeadRecord.parser(), value);
+                    if ((head.getTotalsPresent() & 1) != 0) {
+                        String owner = StorageKeys.ownerName(key);
+                        visitor.accept(owner, accounts.find(key).balance());
+                    }
+                    return true;
+                }));
     }
 
     /** Visits the amounts that this shard has sent to another, and that the other does not recollect. */
@@ -88,7 +119,7 @@ public final class SavedState implements AutoCloseable {
         Mark received = Records.parse(Recollection.parser(), itsRecollection)
                 .getReceivedList()
                 .getLast();
-        Feed feed = outgoing.get(destination);
+        Feed feed = outgoing.of(destination);
         long sequence = feed.trimmedThrough();
         // After an accepted loss, the last send received may be of a history that this shard does not continue.
         if (received.getSequence() > sequence

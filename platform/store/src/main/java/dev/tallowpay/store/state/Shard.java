@@ -4,6 +4,8 @@ import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Query;
+import dev.tallowpay.store.api.Shelves;
+import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Transfers;
@@ -11,7 +13,6 @@ import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's contents, and the way from each kind of request to the part that handles it. */
@@ -21,6 +22,7 @@ final class Shard {
 
     private final Table table;
     private final ShardRecord.Builder record;
+    private final Holdings holdings;
     private final RequestChecks checks;
     private final ShardFeeds feeds;
     private final Owners owners;
@@ -32,31 +34,35 @@ final class Shard {
     private final Inbox inbox;
     private final Transactions transactions;
     private final Payments payments;
+    private final Departures departures;
+    private final Imports imports;
 
     Shard(ShardId id, Storage storage, StateMetrics metrics) {
         ShardRecord stored = storage.stored();
         this.table = storage.table();
         this.record = stored.toBuilder().setFormat(Format.VERSION);
-        this.checks = new RequestChecks(id);
+        this.holdings = new Holdings(id, table);
+        this.checks = new RequestChecks(holdings);
         this.feeds = new ShardFeeds(table);
         Accounts accounts = new Accounts(storage);
         this.owners = new Owners(
                 storage,
                 accounts,
-                new Statements(storage.archive(), storage.heads().cache()));
+                new Statements(storage.archive(), storage.heads().cache()),
+                Shelves.storedName(id.number(), id.founding()));
         this.keyHashes = storage.keyHashes();
-        PaidKeys paid = new PaidKeys(storage.archive(), storage.archiveFilter(), metrics);
+        PaidKeys paid = new PaidKeys(storage.archive(), storage.origins(), storage.archiveFilter(), metrics);
         this.keys = new OnceKeys(table, storage.tableFilter(), keyHashes, feeds, owners, paid, metrics);
         this.published = new PublishedChanges(feeds);
-        List<Feed> outgoing = IntStream.range(0, id.shards())
-                .mapToObj(destination -> feeds.open(StorageKeys.outbox(destination)))
-                .toList();
-        this.links = new Links(id, table, outgoing, stored);
-        this.outbox = new Outbox(id, outgoing, links);
+        PerShard<Feed> outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
+        this.links = new Links(holdings, table, outgoing, stored);
+        this.outbox = new Outbox(holdings, outgoing, links);
         Mutations mutations = new Mutations(owners, accounts, published);
-        this.inbox = new Inbox(id, checks, mutations, links);
-        this.transactions = new Transactions(id, owners, keys, mutations, outbox, links);
-        this.payments = new Payments(id, accounts, keys, paid, outbox, transactions);
+        this.inbox = new Inbox(holdings, checks, mutations, links, outbox);
+        this.transactions = new Transactions(holdings, owners, keys, mutations, outbox, links);
+        this.payments = new Payments(holdings, accounts, keys, paid, outbox, transactions);
+        this.departures = new Departures(holdings, links, () -> new Export(holdings, storage, owners, published));
+        this.imports = new Imports(holdings, table, new Unloading(storage, accounts, paid, owners));
     }
 
     long appliedIndex() {
@@ -81,6 +87,7 @@ final class Shard {
         keyHashes.takeSupplied();
         links.beginEntry(term);
         transactions.beginEntry();
+        departures.beginEntry();
         keys.forgetDue(logTimeMillis);
     }
 
@@ -95,7 +102,7 @@ final class Shard {
             for (int i = 0; i < some.size(); i++) {
                 FlatTransfer transfer = transfers.get(i);
                 if (transfer == null || !payments.tryToMake(transfer, appliedTimeMillis())) {
-                    StoreResponse response = write(some.get(i));
+                    StoreResponse response = write(some.get(i), answer);
                     if (answer) {
                         answers.add(response.toByteArray());
                     }
@@ -107,11 +114,11 @@ final class Shard {
         return answers;
     }
 
-    /** Null for any other command, and for a transfer that is not valid. */
+    /** Null for any other command, and for a transfer that is not valid or not for this shard. */
     private @Nullable FlatTransfer asTransfer(byte[] command) {
         try {
             return FlatTransfer.isOne(command) ? checkedTransfer(command) : null;
-        } catch (InvalidRequest e) {
+        } catch (InvalidRequest | NotHere e) {
             return null;
         }
     }
@@ -122,7 +129,7 @@ final class Shard {
         return transfer;
     }
 
-    private StoreResponse write(byte[] command) {
+    private StoreResponse write(byte[] command, boolean answer) {
         StoreResponse.Builder response = StoreResponse.newBuilder();
         try {
             StoreRequest request = Fields.parse(StoreRequest.parser(), command);
@@ -141,13 +148,24 @@ final class Shard {
                     checks.checkLocal(key.getOwner());
                     response.setDecision(transactions.close(key));
                 }
-                case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver()));
+                case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver(), appliedTimeMillis()));
                 case ACKNOWLEDGE -> outbox.acknowledge(request.getAcknowledge());
                 case ACCEPT_LOSS -> links.acceptLoss();
+                case GIVE -> response.setGiving(departures.give(request.getGive()));
+                case ADVANCE -> {
+                    ShipmentReceipt receipt = request.getAdvance().getReceipt();
+                    departures.advance(receipt, appliedTimeMillis());
+                    if (answer) {
+                        response.setShipment(departures.shipmentAfter(receipt));
+                    }
+                }
+                case SHIPMENT -> response.setShipmentReceipt(imports.take(request.getShipment()));
                 default -> throw new InvalidRequest("not a write");
             }
         } catch (InvalidRequest e) {
             response.setInvalid(e.reason());
+        } catch (NotHere e) {
+            response.setNotHere(holdings.describe());
         }
         return response.build();
     }
@@ -166,12 +184,18 @@ final class Shard {
                     checks.check(request.getQuery(), query.length);
                     response.setFindings(find(request.getQuery()));
                 }
-                case TAIL -> response.setChanges(published.tail(request.getTail()));
-                case PULL -> response.setPulled(outbox.pull(request.getPull(), nowMillis));
+                case TAIL ->
+                    response.setChanges(
+                            published.tail(request.getTail()).toBuilder().setHolding(holdings.describe()));
+                case PULL ->
+                    response.setPulled(outbox.pull(request.getPull(), nowMillis).toBuilder()
+                            .setMoveWaits(departures.waitsForARelay(nowMillis)));
                 default -> throw new InvalidRequest("not a read");
             }
         } catch (InvalidRequest e) {
             response.setInvalid(e.reason());
+        } catch (NotHere e) {
+            response.setNotHere(holdings.describe());
         }
         return response.build();
     }
@@ -195,9 +219,12 @@ final class Shard {
     }
 
     private Findings find(Query query) {
-        return Findings.newBuilder()
+        Findings.Builder findings = Findings.newBuilder()
                 .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
-                .setChangesPosition(published.position())
-                .build();
+                .setChangesPosition(published.position());
+        if (Shelves.isShelf(query.getOwner())) {
+            findings.setHolding(holdings.describe());
+        }
+        return findings.build();
     }
 }

@@ -2,23 +2,11 @@ package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Placement;
 
-/** Which shard this is, and of how many. */
-record ShardId(int number, Placement placement) {
+/** Which shard this is, in a cluster that was founded with this placement. A shard that was added later has no slot in it. */
+record ShardId(int number, Placement founding) {
     ShardId {
-        if (number < 0 || number >= placement.shards()) {
-            throw new IllegalArgumentException("there is no shard " + number + " among " + placement.shards());
+        if (number < 0 || number >= Placement.SLOTS) {
+            throw new IllegalArgumentException("there is no shard " + number);
         }
-    }
-
-    int shards() {
-        return placement.shards();
-    }
-
-    int shardOf(byte[] storageKey) {
-        return placement.shardOfSlot(StorageKeys.slot(storageKey));
-    }
-
-    int shardOf(String owner) {
-        return placement.shardOf(owner);
     }
 }

@@ -23,12 +23,14 @@ public interface StateMachine extends AutoCloseable {
         int field = (request[0] & 0xFF) >>> 3;
         return field <= StoreRequest.ACKNOWLEDGE_FIELD_NUMBER
                 || field == StoreRequest.ACCEPT_LOSS_FIELD_NUMBER
-                || field == StoreRequest.TRANSFER_FIELD_NUMBER;
+                || field == StoreRequest.TRANSFER_FIELD_NUMBER
+                || (field >= StoreRequest.GIVE_FIELD_NUMBER && field <= StoreRequest.SHIPMENT_FIELD_NUMBER);
     }
 
-    /** Whether the request brings other shards' sends. It looks only at the first byte. */
+    /** Whether the request brings other shards' sends or slots. It looks only at the first byte. */
     static boolean isDelivery(byte[] request) {
-        return request.length > 0 && (request[0] & 0xFF) >>> 3 == StoreRequest.DELIVER_FIELD_NUMBER;
+        int field = request.length == 0 ? 0 : (request[0] & 0xFF) >>> 3;
+        return field == StoreRequest.DELIVER_FIELD_NUMBER || field == StoreRequest.SHIPMENT_FIELD_NUMBER;
     }
 
     /**

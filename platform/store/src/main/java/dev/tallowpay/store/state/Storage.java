@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 record Storage(
         ShardRecord stored,
         Table table,
+        Origins origins,
         Archive archive,
         Heads heads,
         HeadCache accounts,
@@ -20,6 +21,7 @@ record Storage(
         return new Storage(
                 stored,
                 table,
+                new Origins(table, stored),
                 archive,
                 new Heads(table, new HeadCache(budget.cacheBytes(), HeadCache.HEAD_GRAIN, memory), hashes, tableFilter),
                 new HeadCache(2 * budget.cacheBytes(), Accounts.CACHE_GRAIN, memory),

@@ -3,8 +3,11 @@ package dev.tallowpay.store.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Shelves;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,6 +21,7 @@ final class StorageKeys {
     private static final byte ROW = 2;
     private static final byte FEED = 3;
     private static final int KINDS = 4;
+    private static final byte[] SHELF = Shelves.OWNER.getBytes(UTF_8);
 
     static final int BUCKETS = (Placement.SLOTS + 1) * KINDS;
 
@@ -25,6 +29,8 @@ final class StorageKeys {
     static final byte[] CHANGES = ofShard('c', 0);
     static final byte[] EXPIRIES = ofShard('x', 0);
     static final byte[] KEY_HASHES = ofShard('k', 0);
+    static final byte[] HOLDINGS = ofShard('h', 0);
+    static final byte[] ORIGINS = ofShard('g', 0);
 
     private StorageKeys() {}
 
@@ -46,6 +52,37 @@ final class StorageKeys {
         return bucketPrefix(slot, HEAD);
     }
 
+    /** What the keys of each of a slot's buckets begin with. */
+    static List<byte[]> bucketsOf(int slot) {
+        return IntStream.range(0, KINDS)
+                .mapToObj(kind -> bucketPrefix(slot, (byte) kind))
+                .toList();
+    }
+
+    /** Whether these bytes can be the key of an owner's head, once-key, row or chunk. */
+    static boolean isOfAnOwner(byte[] key) {
+        return key.length > KIND_AT + 2
+                && slot(key) >= 0
+                && slot(key) < Placement.SLOTS
+                && Byte.toUnsignedInt(key[KIND_AT]) < KINDS;
+    }
+
+    static boolean isHead(byte[] key) {
+        return key[KIND_AT] == HEAD;
+    }
+
+    static boolean isOnceKey(byte[] key) {
+        return key[KIND_AT] == ONCE_KEY;
+    }
+
+    /** A shelf's keys lie in the slot that its name hashes to, but do not belong to it. */
+    static boolean isOfAShelf(byte[] key) {
+        int end = KIND_AT + 2 + SHELF.length;
+        return key.length >= end
+                && Byte.toUnsignedInt(key[KIND_AT + 1]) >= SHELF.length
+                && Arrays.equals(key, KIND_AT + 2, end, SHELF, 0, SHELF.length);
+    }
+
     static String ownerName(byte[] head) {
         return new String(head, KIND_AT + 2, head.length - KIND_AT - 2, UTF_8);
     }
@@ -56,6 +93,10 @@ final class StorageKeys {
 
     static byte[] outbox(int destination) {
         return ofShard('o', destination);
+    }
+
+    static byte[] importFrom(int source) {
+        return ofShard('i', source);
     }
 
     static byte[] link(int other) {

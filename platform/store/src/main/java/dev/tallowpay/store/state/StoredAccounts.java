@@ -22,6 +22,10 @@ final class StoredAccounts implements CacheLoader.Source {
     private static final int LONGEST_READ_BYTES = 256 << 10;
 
     private final Archive archive;
+
+    /** It changes under this thread only together with a clearing of the cache, which then takes no more offers. */
+    private final Origins origins;
+
     private final int most;
 
     /** Open apart from the index's own, which a merge closes. */
@@ -32,7 +36,8 @@ final class StoredAccounts implements CacheLoader.Source {
     private long oldestKept;
 
     /** Call before any entry is applied. */
-    StoredAccounts(Archive archive, int most) throws IOException {
+    StoredAccounts(Archive archive, Origins origins, int most) throws IOException {
+        this.origins = origins;
         this.archive = archive;
         this.most = most;
         for (Run run : archive.accounts().runs()) {
@@ -49,7 +54,9 @@ final class StoredAccounts implements CacheLoader.Source {
             window.read(position(first), position(end - 1));
             for (int place = first; place < end; place++) {
                 Account account = accountAt(place, window.factAt(position(place)));
-                if (account != null && !visitor.visit(account.key(), account.forCache())) {
+                if (account != null
+                        && origins.counts(account.key(), position(place))
+                        && !visitor.visit(account.key(), account.forCache())) {
                     return;
                 }
             }

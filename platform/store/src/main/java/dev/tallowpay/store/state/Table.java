@@ -4,6 +4,7 @@ import dev.tallowpay.store.state.WriteBuffer.Write;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted keys and values: the database, seen through the buffer being flushed and the one being filled. */
@@ -16,6 +17,8 @@ final class Table {
 
     /** Empty unless a flush is under way. */
     private WriteBuffer flushing;
+
+    private @Nullable Consumer<byte[]> watcher;
 
     Table(Database database, Arena memory) {
         this.database = database;
@@ -32,11 +35,23 @@ final class Table {
     }
 
     void put(byte[] key, byte[] value) {
-        filling.put(key, value);
+        write(key, value);
     }
 
     void delete(byte[] key) {
-        filling.put(key, null);
+        write(key, null);
+    }
+
+    /** It is told each key that is written from now on. Null ends that. */
+    void watch(@Nullable Consumer<byte[]> next) {
+        watcher = next;
+    }
+
+    private void write(byte[] key, byte @Nullable [] value) {
+        filling.put(key, value);
+        if (watcher != null) {
+            watcher.accept(key);
+        }
     }
 
     /** Visits the keys that have the prefix and are not less than {@code from}. */

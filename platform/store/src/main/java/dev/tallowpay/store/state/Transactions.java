@@ -18,7 +18,7 @@ final class Transactions {
     /** A short command can ask for long reads, and an entry that filled the heap would do so at every restart. */
     private static final int FOUND_BYTES_PER_ENTRY = 1 << 20;
 
-    private final ShardId shard;
+    private final Holdings shard;
     private final Owners owners;
     private final OnceKeys keys;
     private final Mutations mutations;
@@ -26,7 +26,7 @@ final class Transactions {
     private final Links links;
     private int foundBytes;
 
-    Transactions(ShardId shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox, Links links) {
+    Transactions(Holdings shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox, Links links) {
         this.links = links;
         this.shard = shard;
         this.owners = owners;

@@ -12,7 +12,8 @@ final class Warmup implements AutoCloseable {
     Warmup(Database database, Storage storage) throws IOException {
         if (storage.stored().getAppliedIndex() > 0) {
             HeadCache accounts = storage.accounts();
-            loaders.add(new CacheLoader(accounts, new StoredAccounts(storage.archive(), accounts.mostCells())));
+            loaders.add(new CacheLoader(
+                    accounts, new StoredAccounts(storage.archive(), storage.origins(), accounts.mostCells())));
             loaders.add(new CacheLoader(storage.heads().cache(), new StoredHeads(database)));
         }
     }

@@ -20,10 +20,15 @@ import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.store.api.Advance;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
@@ -35,6 +40,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,7 +57,6 @@ class BadRequestTest {
                 .addSends(send(LOCAL, CREDIT).toByteString());
         return Stream.of(
                 StoreRequest.getDefaultInstance(),
-                transaction(REMOTE, applying(CREDIT)),
                 transaction("", applying(CREDIT)),
                 transaction(LOCAL, applying(CREDIT, add(total(StoreLimits.TOTALS_AND_FEEDS, 0), 1))),
                 transaction(LOCAL, applying(CREDIT, append(-1, text("")))),
@@ -62,13 +67,20 @@ class BadRequestTest {
                 transaction(LOCAL, applying(CREDIT).addConditions(fewerRows("", -1))),
                 transaction(LOCAL, applying(CREDIT).setActionValue(9)),
                 transaction(LOCAL, declining().addMutations(CREDIT)),
-                closeKey(REMOTE, "k"),
                 query(LOCAL, Collections.nCopies(5, scan("", "", 1)).toArray(Read[]::new)),
                 deliver(parcel.clone().setDestination(1).build()),
-                deliver(parcel.clone().setSource(2).build()),
-                deliver(parcel.clone()
-                        .addSends(send(REMOTE, CREDIT).toByteString())
-                        .build()),
+                deliver(parcel.clone().setSource(Placement.SLOTS).build()),
+                deliver(parcel.clone().addSends(send("", CREDIT).toByteString()).build()),
+                StoreRequest.newBuilder()
+                        .setGive(Move.newBuilder().setTarget(0).setSlots(text("some")))
+                        .build(),
+                StoreRequest.newBuilder()
+                        .setShipment(Shipment.newBuilder().setSource(1).setCopy(1))
+                        .build(),
+                StoreRequest.newBuilder()
+                        .setAdvance(Advance.newBuilder()
+                                .setReceipt(ShipmentReceipt.newBuilder().setPlacement(text("no table"))))
+                        .build(),
                 deliver(parcel.clone().addSends(text("not a send")).build()),
                 acknowledge(List.of(Receipt.newBuilder()
                         .setDestination(1)
@@ -82,6 +94,18 @@ class BadRequestTest {
         try (Replica replica = new Replica(folder, 0, 2)) {
             assertThat(replica.ask(request).getInvalid()).isNotEmpty();
             assertThat(replica.balance(LOCAL)).isZero();
+        }
+    }
+
+    @Test
+    void anOwnerOfAnotherShardIsToldWhereItLives(@TempDir Path folder) throws IOException {
+        try (Replica replica = new Replica(folder, 0, 2)) {
+            for (StoreRequest request :
+                    List.of(transaction(REMOTE, applying(CREDIT)), closeKey(REMOTE, "k"), query(REMOTE))) {
+                assertThat(Placement.parse(replica.ask(request).getNotHere().getPlacement())
+                                .shardOf(REMOTE))
+                        .isEqualTo(1);
+            }
         }
     }
 

@@ -12,10 +12,12 @@ import dev.tallowpay.store.api.Credit;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Holding;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.OnceKey;
 import dev.tallowpay.store.api.Ops;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
 import dev.tallowpay.store.api.Send;
@@ -73,7 +75,9 @@ final class Model {
                         .setChangesPosition(changes.size()));
             case TAIL ->
                 response.setChanges(changesAfter(
-                        (int) request.getTail().getAfter(), request.getTail().getLimit()));
+                                (int) request.getTail().getAfter(),
+                                request.getTail().getLimit())
+                        .setHolding(Holding.newBuilder().setPlacement(new Placement(1).toBytes())));
             default -> throw new IllegalArgumentException(request.toString());
         }
         return response.build();

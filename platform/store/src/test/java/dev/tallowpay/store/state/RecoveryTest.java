@@ -107,10 +107,10 @@ class RecoveryTest {
             WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
             writes.put(
                     StorageKeys.SHARD,
-                    ShardRecord.newBuilder().setFormat(3).build().toByteArray());
+                    ShardRecord.newBuilder().setFormat(4).build().toByteArray());
             database.add(writes);
         }
-        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 3");
+        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 4");
     }
 
     @Test

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Changes;
 import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Holding;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,6 +86,7 @@ class RetentionTest {
                     .isEqualTo(Changes.newBuilder()
                             .setReset(true)
                             .setPosition(published)
+                            .setHolding(Holding.newBuilder().setPlacement(new Placement(1).toBytes()))
                             .build());
             Changes oldest =
                     replica.ask(tail(PublishedChanges.KEPT, Integer.MAX_VALUE)).getChanges();

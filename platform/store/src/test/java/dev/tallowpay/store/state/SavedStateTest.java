@@ -110,8 +110,8 @@ class SavedStateTest {
         SavedState destination = save(payees, 1);
         Map<String, Long> found = new HashMap<>();
         List<Long> credits = new ArrayList<>();
-        source.balances(found::put);
-        destination.balances(found::put);
+        source.balances(List.of(), found::put);
+        destination.balances(List.of(), found::put);
         source.creditsInTransit(1, destination.recollectionOf(0), credits::add);
 
         assertThat(found).isEqualTo(balances);

@@ -1,0 +1,55 @@
+package dev.tallowpay.pricing;
+
+import dev.tallowpay.domain.Routing;
+import dev.tallowpay.store.api.Holding;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Slots;
+
+/** The slots that a copy of one shard's prices can speak for: those that were open there when it was last confirmed, or since. */
+final class Coverage {
+    private final int shard;
+    private final Routing routing;
+
+    /** Nearly every answer says the same, so the last is remembered with its meaning. */
+    private Holding lastHolding = Holding.getDefaultInstance();
+
+    private Slots lastOpen = Slots.NONE;
+
+    private Slots covered = Slots.NONE;
+    private Slots coveredAtLastPoll = Slots.NONE;
+    private boolean grown;
+
+    Coverage(int shard, Routing routing) {
+        this.shard = shard;
+        this.routing = routing;
+    }
+
+    /** Also tells the routing where the other slots are. */
+    Slots openIn(Holding holding) {
+        if (!holding.equals(lastHolding)) {
+            routing.learn(holding);
+            lastHolding = holding;
+            lastOpen = Placement.parse(holding.getPlacement()).slotsOf(shard).minus(Slots.parse(holding.getFrozen()));
+        }
+        return lastOpen;
+    }
+
+    boolean includes(int slot) {
+        return covered.contains(slot);
+    }
+
+    void become(Slots open) {
+        if (!open.equals(covered)) {
+            grown |= !covered.isEmpty() && !open.minus(covered).isEmpty();
+            covered = open;
+        }
+    }
+
+    /** Call at each poll. Slots arrive a few at a time, and their prices are worth fetching only once all are there. */
+    boolean hasSettledAfterGrowing() {
+        boolean settled = grown && covered.equals(coveredAtLastPoll);
+        grown &= !settled;
+        coveredAtLastPoll = covered;
+        return settled;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Giving;
+import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.Slots;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The giving half of a move. What it decides is in {@link Holdings}, and the same on every replica. The {@link Export} is only
+ * in the memory of the leader that is asked for shipments, because replicas lay the same data out differently.
+ */
+final class Departures {
+    /** How long a move waits for a relay that died with a shipment. */
+    private static final long LEASE_MILLIS = 300;
+
+    private final Holdings holdings;
+    private final Links links;
+    private final Supplier<Export> exports;
+
+    private @Nullable Export export;
+    private long exportTerm;
+    private long advancedMillis;
+
+    Departures(Holdings holdings, Links links, Supplier<Export> exports) {
+        this.holdings = holdings;
+        this.links = links;
+        this.exports = exports;
+    }
+
+    void beginEntry() {
+        if (export != null && (exportTerm != links.term() || holdings.leaving().isEmpty() || export.isOverrun())) {
+            dropExport();
+        }
+    }
+
+    Giving give(Move move) {
+        Slots slots = Slots.parse(move.getSlots());
+        if (!slots.isEmpty() && holdings.leaving().isEmpty()) {
+            InvalidRequest.unless(
+                    move.getTarget() > holdings.number() && move.getTarget() < Placement.SLOTS,
+                    "slots move only to a shard with a higher number");
+            dropExport();
+            holdings.beginMove(move.getTarget(), slots);
+        }
+        Giving.Builder giving =
+                Giving.newBuilder().setPlacement(holdings.describe().getPlacement());
+        if (!holdings.leaving().isEmpty()) {
+            giving.setMove(Move.newBuilder()
+                    .setTarget(holdings.target())
+                    .setSlots(holdings.leaving().toBytes()));
+            if (export != null) {
+                giving.setUncopiedBytes(export.uncopiedBytes())
+                        .setShipments(export.underWay().getSequence());
+            }
+        }
+        return giving.build();
+    }
+
+    /** The part of an {@link Advance} that every replica makes. */
+    void advance(ShipmentReceipt receipt, long nowMillis) {
+        Placement targets = Holdings.placementIn(receipt.getPlacement());
+        advancedMillis = nowMillis;
+        if (holdings.leaving().isEmpty() || receipt.getTarget() != holdings.target()) {
+            return;
+        }
+        holdings.hearFromTarget(targets, receipt.getAttempt());
+        // A shard that has lost history may yet get a better copy of its data, and must keep its slots until that is
+        // decided.
+        if (receipt.getCaughtUp() && receipt.getAttempt() == holdings.attempt() && !links.lostHistory()) {
+            holdings.freezeSlice();
+        }
+    }
+
+    /** The answer to it. Of two relays, the one whose receipt comes second is sent home. */
+    Shipment shipmentAfter(ShipmentReceipt receipt) {
+        if (holdings.leaving().isEmpty()) {
+            return Shipment.getDefaultInstance();
+        }
+        if (export != null && export.awaits(receipt)) {
+            if (export.shipNext(receipt)) {
+                return export.underWay();
+            }
+            dropExport();
+        } else if (export != null && receipt.getCopy() != 0) {
+            return Shipment.getDefaultInstance();
+        }
+        if (export == null) {
+            export = exports.get();
+            exportTerm = links.term();
+        }
+        return export.underWay();
+    }
+
+    boolean waitsForARelay(long nowMillis) {
+        return !holdings.leaving().isEmpty() && Math.abs(nowMillis - advancedMillis) >= LEASE_MILLIS;
+    }
+
+    private void dropExport() {
+        if (export != null) {
+            export.close();
+            export = null;
+        }
+    }
+}

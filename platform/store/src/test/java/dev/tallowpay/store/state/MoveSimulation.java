@@ -1,0 +1,212 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.acknowledge;
+import static dev.tallowpay.store.state.Build.pull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Advance;
+import dev.tallowpay.store.api.Deliver;
+import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Groups that pass slots on under load. Every command of a move or of settlement may be lost, repeated, or come arbitrarily
+ * late, and a leader may fail between any two. A relay that dies is a lost message.
+ */
+final class MoveSimulation implements AutoCloseable {
+    private static final int SHARDS = 4;
+    private static final int STEPS = 2500;
+
+    private record Message(int to, StoreRequest request) {}
+
+    private final Scratch scratch = Scratch.create();
+    private final Random random;
+    private final UnaryOperator<StoreRequest> relays;
+    private final List<SimulatedGroup> groups = new ArrayList<>();
+    private final MoveCallers callers;
+    private final List<Message> inFlight = new ArrayList<>();
+    private final List<Message> stragglers = new ArrayList<>();
+    private final List<Path> cut = new ArrayList<>();
+    private int grants;
+    private boolean quiet;
+
+    /** @param relays what they do to each command; anything but the identity plants a bug */
+    MoveSimulation(long seed, UnaryOperator<StoreRequest> relays) throws IOException {
+        this.relays = relays;
+        random = new Random(new SplittableRandom(seed).nextLong());
+        callers = new MoveCallers(random);
+        int founders = random.nextInt(1, 3);
+        for (int shard = 0; shard < SHARDS; shard++) {
+            groups.add(new SimulatedGroup(scratch, random, shard, founders));
+        }
+    }
+
+    /** Returns how many grants were carried. */
+    int run() throws IOException {
+        int calm = random.nextInt(40, 200);
+        for (int step = 0; step < STEPS; step++) {
+            int shard = random.nextInt(SHARDS);
+            if (random.nextInt(calm) == 0) {
+                groups.get(shard).fail();
+            } else if (random.nextInt(150) == 0) {
+                beginAMove(shard);
+            } else if (random.nextInt(cut.isEmpty() ? 600 : 3) == 0) {
+                takeCutFurther();
+            } else if (random.nextInt(12) == 0) {
+                startRelay(shard);
+            } else if (random.nextInt(25) == 0 && !stragglers.isEmpty()) {
+                carry(stragglers.get(stragglers.size() - 1 - random.nextInt(Math.min(8, stragglers.size()))), true);
+            } else if (!inFlight.isEmpty()) {
+                carry(inFlight.remove(random.nextInt(inFlight.size())), true);
+            } else {
+                commitAmidWrites(shard, List.of());
+            }
+            String owner = MoveCallers.ALL.get(random.nextInt(MoveCallers.ALL.size()));
+            assertThat(holdersOf(owner))
+                    .as("the groups that answer for %s", owner)
+                    .hasSizeLessThan(2);
+        }
+        finish();
+        return grants;
+    }
+
+    @Override
+    public void close() throws IOException {
+        groups.forEach(SimulatedGroup::close);
+        scratch.close();
+    }
+
+    /** Of some owners' slots among empty ones, so that they fall into several slices. */
+    private void beginAMove(int source) {
+        if (source < SHARDS - 1) {
+            IntStream used =
+                    MoveCallers.ALL.stream().filter(_ -> random.nextInt(3) == 0).mapToInt(Placement::slotOf);
+            Slots slots = Slots.of(IntStream.concat(used, random.ints(Holdings.SLICE * 2, 0, Placement.SLOTS)));
+            Move.Builder move = Move.newBuilder()
+                    .setTarget(random.nextInt(source + 1, SHARDS))
+                    .setSlots(slots.toBytes());
+            inFlight.add(
+                    new Message(source, StoreRequest.newBuilder().setGive(move).build()));
+        }
+    }
+
+    private void startRelay(int source) {
+        Pulled pulled = groups.get(source).ask(pull(0)).getPulled();
+        for (Parcel parcel : Stream.concat(pulled.getParcelsList().stream(), pulled.getComparisonsList().stream())
+                .toList()) {
+            Deliver.Builder deliver = Deliver.newBuilder().addParcels(parcel).setEpoch(random.nextLong() | 1);
+            inFlight.add(new Message(
+                    parcel.getDestination(),
+                    StoreRequest.newBuilder().setDeliver(deliver).build()));
+        }
+        advance(source, ShipmentReceipt.getDefaultInstance());
+    }
+
+    private void advance(int source, ShipmentReceipt receipt) {
+        inFlight.add(new Message(
+                source,
+                StoreRequest.newBuilder()
+                        .setAdvance(Advance.newBuilder().setReceipt(receipt))
+                        .build()));
+    }
+
+    private void carry(Message message, boolean lossy) {
+        if (lossy && random.nextInt(4) == 0) {
+            stragglers.add(message);
+            if (random.nextInt(4) == 0) {
+                return;
+            }
+        }
+        StoreResponse answer = commitAmidWrites(message.to(), List.of(relays.apply(message.request())));
+        assertThat(answer.getInvalid())
+                .as("%s", message.request().getKindCase())
+                .isEmpty();
+        if (lossy && random.nextInt(20) == 0) {
+            return;
+        }
+        if (answer.getShipment().getCopy() != 0) {
+            grants += answer.getShipment().getGranted().isEmpty() ? 0 : 1;
+            inFlight.add(new Message(
+                    answer.getShipment().getTarget(),
+                    StoreRequest.newBuilder().setShipment(answer.getShipment()).build()));
+        } else if (answer.hasShipmentReceipt()) {
+            advance(message.request().getShipment().getSource(), answer.getShipmentReceipt());
+        } else if (answer.hasReceipts()) {
+            Receipt receipt = answer.getReceipts().getReceipts(0);
+            inFlight.add(new Message(receipt.getSource(), acknowledge(List.of(receipt))));
+        }
+    }
+
+    /** Callers write to any group, as under any map, and share log entries with the relays. */
+    private StoreResponse commitAmidWrites(int shard, List<StoreRequest> relayed) {
+        List<MoveCallers.Write> writes = Stream.generate(callers::write)
+                .limit(quiet ? 0 : random.nextInt(5))
+                .toList();
+        List<StoreRequest> entry =
+                new ArrayList<>(writes.stream().map(MoveCallers.Write::request).toList());
+        int place = random.nextInt(entry.size() + 1);
+        entry.addAll(place, relayed);
+        List<StoreResponse> answers = new ArrayList<>(groups.get(shard).commit(entry));
+        StoreResponse answer = relayed.isEmpty() ? StoreResponse.getDefaultInstance() : answers.remove(place);
+        for (int i = 0; i < writes.size(); i++) {
+            callers.check(writes.get(i), answers.get(i));
+        }
+        return answer;
+    }
+
+    /** Checkpoints of different moments. Either they are seen not to fit, or the books balance. */
+    private void takeCutFurther() throws IOException {
+        cut.add(groups.get(cut.size()).checkpoint());
+        if (cut.size() == SHARDS) {
+            assertThat(TrialBalance.of(cut, groups).orElse(0))
+                    .as("money in a cut")
+                    .isZero();
+            cut.clear();
+        }
+    }
+
+    private List<SimulatedGroup> holdersOf(String owner) {
+        return groups.stream().filter(group -> callers.check(owner, group)).toList();
+    }
+
+    /** Once nothing fails any more, every move ends and every credit arrives. */
+    private void finish() throws IOException {
+        for (int round = 0; round < 3 * SHARDS; round++) {
+            IntStream.range(0, SHARDS).forEach(this::startRelay);
+            while (!inFlight.isEmpty()) {
+                carry(inFlight.removeFirst(), false);
+            }
+            quiet = true;
+        }
+        MoveCallers.ALL.forEach(
+                owner -> assertThat(holdersOf(owner)).as("holders of %s", owner).hasSize(1));
+        callers.checkSettled(owner -> holdersOf(owner).getFirst());
+        cut.clear();
+        for (SimulatedGroup group : groups) {
+            assertThat(group.ask(StoreRequest.newBuilder()
+                                    .setGive(Move.getDefaultInstance())
+                                    .build())
+                            .getGiving()
+                            .hasMove())
+                    .isFalse();
+            cut.add(group.checkpoint());
+        }
+        assertThat(TrialBalance.of(cut, groups)).hasValue(0);
+    }
+}

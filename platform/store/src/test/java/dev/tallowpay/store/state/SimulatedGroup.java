@@ -1,0 +1,114 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A log that never fails, and two replicas of it that do. They hash differently, so they lay their data out differently. */
+final class SimulatedGroup implements AutoCloseable {
+    private record Entry(long term, List<byte[]> commands) {}
+
+    private final Scratch scratch;
+    private final Random random;
+    private final int shard;
+    private final int founders;
+    private final int hashBits;
+    private final List<Entry> log = new ArrayList<>();
+    private final Replica[] replicas = new Replica[2];
+    private @Nullable Path oldDisk;
+    private int leader;
+    private long term;
+    private int folders;
+
+    SimulatedGroup(Scratch scratch, Random random, int shard, int founders) throws IOException {
+        this.scratch = scratch;
+        this.random = random;
+        this.shard = shard;
+        this.founders = founders;
+        // With few bits, keys and accounts collide all the time.
+        hashBits = random.nextBoolean() ? 6 : IndexBlock.HASH_BITS;
+        replicas[0] = onAnEmptyDisk();
+        replicas[1] = onAnEmptyDisk();
+        elect();
+    }
+
+    List<StoreResponse> commit(List<StoreRequest> commands) {
+        log.add(new Entry(term, commands.stream().map(StoreRequest::toByteArray).toList()));
+        state().maintain();
+        return apply(log.size(), true).stream().map(Replica::response).toList();
+    }
+
+    StoreResponse ask(StoreRequest request) {
+        return StateMachine.isWrite(request.toByteArray())
+                ? commit(List.of(request)).getFirst()
+                : Replica.response(state().read(request.toByteArray(), log.size()));
+    }
+
+    /** The leader is deposed or killed, and may come back with its disk, an older one or none. */
+    void fail() throws IOException {
+        switch (random.nextInt(6)) {
+            case 0 -> replicas[leader].reopen();
+            case 1 -> {
+                replicas[leader].close();
+                replicas[leader] = onAnEmptyDisk();
+            }
+            case 2 -> {
+                if (oldDisk != null) {
+                    state().restore(oldDisk, () -> false);
+                }
+                oldDisk = oldDisk == null ? checkpoint() : null;
+            }
+            default -> {}
+        }
+        elect();
+    }
+
+    SavedState open(Path checkpoint) throws IOException {
+        return SavedState.open(checkpoint, new ShardId(shard, new Placement(founders)), hashBits);
+    }
+
+    Path checkpoint() throws IOException {
+        Path folder = newFolder();
+        state().checkpoint(folder);
+        return folder;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(replicas).forEach(Replica::close);
+    }
+
+    private void elect() {
+        leader = random.nextInt(replicas.length);
+        term++;
+        log.add(new Entry(term, List.of()));
+        for (int index = (int) state().appliedIndex() + 1; index <= log.size(); index++) {
+            apply(index, false);
+        }
+    }
+
+    private List<byte[]> apply(int index, boolean answer) {
+        Entry entry = log.get(index - 1);
+        return state().apply(index, entry.term(), index, entry.commands(), answer);
+    }
+
+    private StateMachine state() {
+        return replicas[leader].state();
+    }
+
+    private Replica onAnEmptyDisk() throws IOException {
+        MemoryBudget memory = new MemoryBudget(1 << random.nextInt(14, 20), 0, 1 << 16, 1 << 20);
+        return new Replica(newFolder(), shard, founders, memory, hashBits);
+    }
+
+    private Path newFolder() {
+        return scratch.resolve(shard + "-" + folders++);
+    }
+}

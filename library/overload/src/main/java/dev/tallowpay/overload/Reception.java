@@ -134,6 +134,9 @@ public final class Reception {
         }
         OptionalLong slot = remembers(retry) ? refused.slot(retry.intention()) : OptionalLong.empty();
         boolean onTime = standing != Standing.VOID || (slot.isPresent() && AppointmentBook.isDue(slot.getAsLong()));
+        if (ticket == null && (onTime || retry.number() <= 1)) {
+            refused.reliedOn(retry.intention());
+        }
         if (onTime && remembers(retry)) {
             refused.vacate(retry.intention());
         }
@@ -208,7 +211,7 @@ public final class Reception {
                 ? OptionalLong.empty()
                 : traffic.book(attempt, visit, hold.invitingPart(), patienceLeft(attempt));
         if (remembers(attempt)) {
-            refused.add(intention, slot);
+            refused.add(intention, slot, attempt.number() > 0 && attempt.patienceNanos() > 0);
         }
         return slot.isPresent()
                 ? booked(intention, slot.getAsLong())

@@ -2,18 +2,15 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
-/**
- * The gateways that this one talks to. Gateways stand in a square, and each knows its row and its column:
- * news reaches all in two hops, and 160 gateways need 24 links each. Delivery is best effort.
- */
+/** Messages to and from the gateways of this one's {@link Grid}. Delivery is best effort. */
 final class Neighbours {
     /** The first byte of a message. */
     enum Topic {
@@ -21,32 +18,21 @@ final class Neighbours {
         REFUSALS_TO_PASS_ON,
         PART_WANTED,
         PART,
-        TRAFFIC
+        TRAFFIC,
+        DISTRUST,
+        DISTRUST_TO_PASS_ON,
+        /** Has no reader. It opens a link before that is needed. */
+        HELLO
     }
 
-    private static final int LARGEST_SINGLE_ROW = 8;
-
     private final Node node;
-    private final double rowPhase;
-    private final double columnPhase;
-    private final List<Peer> row;
-    private final List<Peer> column;
-    private final List<Peer> oneInEachColumn;
     private final Map<Topic, BiConsumer<Peer, ByteBuffer>> listeners = new EnumMap<>(Topic.class);
+    private Grid grid;
 
     Neighbours(Node node) {
         this.node = node;
-        int count = node.roster().tier(Tier.GATEWAY).size();
-        int self = node.self().index();
-        int width = count <= LARGEST_SINGLE_ROW ? count : (int) Math.ceil(Math.sqrt(count));
-        int rowStart = self - self % width;
-        rowPhase = (double) rowStart / count;
-        columnPhase = (double) (self % width) / width;
-        row = others(IntStream.range(rowStart, Math.min(count, rowStart + width)));
-        column = others(IntStream.iterate(self % width, index -> index < count, index -> index + width));
-        // The last row may be short; the first row stands in for its missing places.
-        oneInEachColumn =
-                others(IntStream.range(0, width).map(place -> rowStart + place < count ? rowStart + place : place));
+        grid = meet(node.roster());
+        node.onRoster(roster -> grid = meet(roster));
         node.messenger().onMessage((from, bytes) -> {
             ByteBuffer message = ByteBuffer.wrap(bytes);
             listeners
@@ -55,29 +41,17 @@ final class Neighbours {
         });
     }
 
-    List<Peer> row() {
-        return row;
-    }
-
-    /** The members of a row talk at one moment of a period, and each row has its own. */
-    double rowPhase() {
-        return rowPhase;
-    }
-
-    double columnPhase() {
-        return columnPhase;
-    }
-
-    List<Peer> column() {
-        return column;
-    }
-
-    List<Peer> oneInEachColumn() {
-        return oneInEachColumn;
+    /** It changes with the roster. */
+    Grid grid() {
+        return grid;
     }
 
     void listen(Topic topic, BiConsumer<Peer, ByteBuffer> listener) {
         listeners.put(topic, listener);
+    }
+
+    void send(List<Peer> readers, Topic topic) {
+        send(readers, topic, ByteBuffer.allocate(0));
     }
 
     /** Sends what has been put into {@code body}, and clears it. */
@@ -90,9 +64,10 @@ final class Neighbours {
         readers.forEach(reader -> node.messenger().send(reader, message));
     }
 
-    private List<Peer> others(IntStream indexes) {
-        return indexes.filter(index -> index != node.self().index())
-                .mapToObj(node.roster().tier(Tier.GATEWAY)::get)
-                .toList();
+    private Grid meet(Roster roster) {
+        Grid next = Grid.around(node.self().index(), roster.tier(Tier.GATEWAY));
+        send(next.oneInEachColumn(), Topic.HELLO);
+        send(next.column(), Topic.HELLO);
+        return next;
     }
 }

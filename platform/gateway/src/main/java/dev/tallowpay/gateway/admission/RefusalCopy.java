@@ -41,17 +41,18 @@ final class RefusalCopy {
     void fetch(Runnable done) {
         whenDone = done;
         nextPart = 0;
-        if (neighbours.row().isEmpty()) {
-            finish();
-            return;
-        }
         loop.after(GIVE_UP, this::finish);
         ask();
     }
 
     private void ask() {
         int part = nextPart;
-        Peer neighbour = neighbours.row().get(source % neighbours.row().size());
+        List<Peer> row = neighbours.grid().row();
+        if (row.isEmpty()) {
+            finish();
+            return;
+        }
+        Peer neighbour = row.get(source % row.size());
         neighbours.send(
                 List.of(neighbour), Topic.PART_WANTED, ByteBuffer.allocate(1).put((byte) part));
         loop.after(ASK_AGAIN, () -> {

@@ -18,11 +18,11 @@ final class RowHold {
     static SurgeHold start(Loop loop, Clock clock, Neighbours neighbours, RateMemory memory) {
         var hold = new SurgeHold(
                 clock,
-                neighbours.row().size(),
-                report -> neighbours.send(neighbours.row(), Topic.TRAFFIC, write(report)));
+                neighbours.grid().row().size(),
+                report -> neighbours.send(neighbours.grid().row(), Topic.TRAFFIC, write(report)));
         neighbours.listen(Topic.TRAFFIC, (from, figures) -> hold.heard(from.index(), read(figures)));
         memory.recall(hold::resume);
-        loop.atEveryBeat(SurgeHold.REPORT_PERIOD, neighbours.rowPhase(), hold::report);
+        loop.atEveryBeat(SurgeHold.REPORT_PERIOD, neighbours.grid().rowPhase(), hold::report);
         loop.every(SAVE_PERIOD, () -> {
             if (hold.usualTotal() > 0) {
                 memory.save(hold.usualTotal());

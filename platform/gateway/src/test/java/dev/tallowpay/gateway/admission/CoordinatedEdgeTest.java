@@ -29,6 +29,8 @@ class CoordinatedEdgeTest {
     enum Manner {
         UNMARKED,
         ALWAYS_FIRST,
+        /** Looks like our own client. */
+        ALWAYS_FIRST_WITH_PATIENCE,
         MARKED_WITH_OLD_TICKET
     }
 
@@ -41,7 +43,7 @@ class CoordinatedEdgeTest {
     private int cutOff;
 
     @ParameterizedTest
-    @CsvSource({"UNMARKED,4", "UNMARKED,11", "ALWAYS_FIRST,4", "MARKED_WITH_OLD_TICKET,4"})
+    @CsvSource({"UNMARKED,4", "UNMARKED,11", "ALWAYS_FIRST,4", "ALWAYS_FIRST_WITH_PATIENCE,11", "ALWAYS_FIRST_WITH_PATIENCE,40", "MARKED_WITH_OLD_TICKET,4"})
     void throughAStallTheInnerTiersStayUnderTheBoundAndOurClientsDoBest(Manner manner, int gateways) {
         var bench = new EdgeBench(gateways);
         arrive(bench, gateways, manner, true);
@@ -53,6 +55,28 @@ class CoordinatedEdgeTest {
 
         assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
         assertThat(ours.share()).isGreaterThanOrEqualTo(0.99).isGreaterThanOrEqualTo(rude.share());
+    }
+
+    @Test
+    void aLargeFleetTellsNobodyOfOurOwnClientsRefusals() {
+        var bench = new EdgeBench(11);
+        firstAttempts(
+                bench,
+                11,
+                (gateway, began) -> {
+                    ours.hit += bench.down ? 1 : 0;
+                    sendOurs(bench, gateway, random.nextLong(), 1, began + PATIENCE, null, bench.down);
+                });
+        bench.runUntil(10 * SECOND);
+        long before = bench.newsBytes;
+        bench.down = true;
+        bench.runUntil(14 * SECOND);
+        bench.down = false;
+        bench.runUntil(50 * SECOND);
+
+        assertThat(bench.newsBytes).isEqualTo(before);
+        assertThat(worstRatio(bench)).isLessThanOrEqualTo(1.2);
+        assertThat(ours.share()).isGreaterThanOrEqualTo(0.99);
     }
 
     @ParameterizedTest
@@ -262,10 +286,11 @@ class CoordinatedEdgeTest {
         }
         int number = switch (manner) {
             case UNMARKED -> 0;
-            case ALWAYS_FIRST -> 1;
+            case ALWAYS_FIRST, ALWAYS_FIRST_WITH_PATIENCE -> 1;
             case MARKED_WITH_OLD_TICKET -> tries;
         };
-        bench.checkOut(gateway, key, number, 0, manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null, verdict -> {
+        long patience = manner == Manner.ALWAYS_FIRST_WITH_PATIENCE ? PATIENCE : 0;
+        bench.checkOut(gateway, key, number, patience, manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null, verdict -> {
             if (verdict.reply() instanceof Reply.Answer) {
                 rude.finished += hit ? 1 : 0;
             } else {

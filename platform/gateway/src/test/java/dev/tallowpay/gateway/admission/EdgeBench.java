@@ -43,6 +43,10 @@ final class EdgeBench {
 
     boolean down;
 
+    /** Of all messages between gateways, but for their steady reports of traffic. */
+    long newsBytes;
+
+
     Service pricing = (call, done) -> {
         forwarded[(int) (nanos() * 10 / SECOND)] += down ? 0 : 1;
         done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));
@@ -240,6 +244,7 @@ final class EdgeBench {
 
         @Override
         public boolean send(Peer to, byte[] message) {
+            newsBytes += message[0] == Neighbours.Topic.TRAFFIC.ordinal() ? 0 : message.length;
             Gateway reader = gateways.get(to.index());
             reader.after(Duration.ofMillis(1), () -> reader.receiver.accept(self, message));
             return true;

@@ -17,7 +17,7 @@ final class Shifts {
     /** Bounds a caller's links. The nodes beyond a team wait until the load calls for more posts. */
     static final int MAX_TEAM = 12;
 
-    /** Where all nodes share one machine, a further one brings no CPU, and takes some to compile its code. */
+    /** Where a subset lies on one machine, a further node brings no CPU, and takes some to compile and to follow prices. */
     static final int MAX_TEAM_ON_ONE_MACHINE = 4;
 
     /** Fills a node's turns, and takes about half of a core. */

@@ -78,7 +78,7 @@ final class Subset {
         var shifts = self.tier() == Tier.GATEWAY
                 ? new Shifts(
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
-                        self.machine().isLoopbackAddress())
+                        roster.machinesAreSelfContained() || self.machine().isLoopbackAddress())
                 : Shifts.none();
         return new Subset(
                 ring,

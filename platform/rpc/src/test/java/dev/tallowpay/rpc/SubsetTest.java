@@ -152,8 +152,12 @@ class SubsetTest {
             @ForAll @IntRange(max = 9000) int callsPerGateway) {
         int[] sizes = {machines * gateways, machines * pricing, machines, 6};
 
-        assertEvenLoad(
-                roster(sizes, (_, index) -> machine(index % machines)), machines * Shifts.MAX_TEAM, callsPerGateway);
+        Roster roster = roster(sizes, (_, index) -> machine(index % machines));
+        boolean spares = pricing > Shifts.MAX_TEAM_ON_ONE_MACHINE;
+
+        for (double load : loads(roster, spares ? Integer.MAX_VALUE : callsPerGateway)) {
+            assertThat(load).isCloseTo(1, withinPercentage(4));
+        }
     }
 
     @Test

@@ -43,7 +43,14 @@ class CoordinatedEdgeTest {
     private int cutOff;
 
     @ParameterizedTest
-    @CsvSource({"UNMARKED,4", "UNMARKED,11", "ALWAYS_FIRST,4", "ALWAYS_FIRST_WITH_PATIENCE,11", "ALWAYS_FIRST_WITH_PATIENCE,40", "MARKED_WITH_OLD_TICKET,4"})
+    @CsvSource({
+        "UNMARKED,4",
+        "UNMARKED,11",
+        "ALWAYS_FIRST,4",
+        "ALWAYS_FIRST_WITH_PATIENCE,11",
+        "ALWAYS_FIRST_WITH_PATIENCE,40",
+        "MARKED_WITH_OLD_TICKET,4"
+    })
     void throughAStallTheInnerTiersStayUnderTheBoundAndOurClientsDoBest(Manner manner, int gateways) {
         var bench = new EdgeBench(gateways);
         arrive(bench, gateways, manner, true);
@@ -60,13 +67,10 @@ class CoordinatedEdgeTest {
     @Test
     void aLargeFleetTellsNobodyOfOurOwnClientsRefusals() {
         var bench = new EdgeBench(11);
-        firstAttempts(
-                bench,
-                11,
-                (gateway, began) -> {
-                    ours.hit += bench.down ? 1 : 0;
-                    sendOurs(bench, gateway, random.nextLong(), 1, began + PATIENCE, null, bench.down);
-                });
+        firstAttempts(bench, 11, (gateway, began) -> {
+            ours.hit += bench.down ? 1 : 0;
+            sendOurs(bench, gateway, random.nextLong(), 1, began + PATIENCE, null, bench.down);
+        });
         bench.runUntil(10 * SECOND);
         long before = bench.newsBytes;
         bench.down = true;
@@ -290,14 +294,17 @@ class CoordinatedEdgeTest {
             case MARKED_WITH_OLD_TICKET -> tries;
         };
         long patience = manner == Manner.ALWAYS_FIRST_WITH_PATIENCE ? PATIENCE : 0;
-        bench.checkOut(gateway, key, number, patience, manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null, verdict -> {
-            if (verdict.reply() instanceof Reply.Answer) {
-                rude.finished += hit ? 1 : 0;
-            } else {
-                String kept = ticket == null ? verdict.ticket() : ticket;
-                bench.after(Duration.ofSeconds(1), () -> sendRude(bench, gateways, manner, key, tries + 1, kept, hit));
-            }
-        });
+        bench.checkOut(
+                gateway, key, number, patience, manner == Manner.MARKED_WITH_OLD_TICKET ? ticket : null, verdict -> {
+                    if (verdict.reply() instanceof Reply.Answer) {
+                        rude.finished += hit ? 1 : 0;
+                    } else {
+                        String kept = ticket == null ? verdict.ticket() : ticket;
+                        bench.after(
+                                Duration.ofSeconds(1),
+                                () -> sendRude(bench, gateways, manner, key, tries + 1, kept, hit));
+                    }
+                });
     }
 
     private double worstRatio(EdgeBench bench) {

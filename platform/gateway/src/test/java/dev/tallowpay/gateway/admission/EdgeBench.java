@@ -46,7 +46,6 @@ final class EdgeBench {
     /** Of all messages between gateways, but for their steady reports of traffic. */
     long newsBytes;
 
-
     Service pricing = (call, done) -> {
         forwarded[(int) (nanos() * 10 / SECOND)] += down ? 0 : 1;
         done.accept(down ? new Reply.Refused(Cause.STALLED) : new Reply.Answer(new byte[0]));

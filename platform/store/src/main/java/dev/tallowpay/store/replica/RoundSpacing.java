@@ -14,7 +14,7 @@ final class RoundSpacing {
     private static final long PER_REQUEST_NANOS = 1_000_000;
     private static final long MAX_FOR_REQUESTS_NANOS = 8_000_000;
 
-    /** The network takes much of a request's time, and each machine pays for only one of the syncs. */
+    /** For a machine that leads one shard at most. The network takes much of a request's time, and the syncs are spread. */
     private static final long MAX_ACROSS_MACHINES_NANOS = 3_000_000;
 
     /** Many shards with a few requests each would otherwise fill a machine with rounds. */
@@ -31,7 +31,8 @@ final class RoundSpacing {
                 .filter(address -> address.equals(own) || address.isLoopbackAddress())
                 .count();
         leastNanos = replicasHere * 1_000_000_000 / SYNCS_PER_S_OF_A_MACHINE;
-        maxForRequestsNanos = replicasHere == replicas.size() ? MAX_FOR_REQUESTS_NANOS : MAX_ACROSS_MACHINES_NANOS;
+        boolean crowded = replicasHere == replicas.size() || replicasHere > Roster.REPLICAS;
+        maxForRequestsNanos = crowded ? MAX_FOR_REQUESTS_NANOS : MAX_ACROSS_MACHINES_NANOS;
     }
 
     /**

@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  * but a few probes are refused, and the first answer reopens the path. Thread-safe.
  */
 public final class Gate {
+    private static final int STALL_EVIDENCE = 8;
+
     private final Clock clock;
     private final ConcurrencyLimit limit;
     private final StallDetector stall;
     private final FairShare fairShare;
+    private final @Nullable StallGroup group;
+    private final StallGroup.@Nullable Path inGroup;
     private int inFlight;
     private boolean inStall;
     private boolean goneInStall;
@@ -23,11 +27,22 @@ public final class Gate {
     private int epoch;
 
     public Gate(ConcurrencyLimit limit, Clock clock) {
-        this(limit, clock, 8);
+        this(limit, clock, STALL_EVIDENCE);
+    }
+
+    /** For one of many paths that can stall together. */
+    public Gate(ConcurrencyLimit limit, Clock clock, StallGroup group) {
+        this(limit, clock, STALL_EVIDENCE, group);
     }
 
     /** Fewer unanswered calls than {@code stallEvidence} prove no stall, and cost nothing. */
     public Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence) {
+        this(limit, clock, stallEvidence, null);
+    }
+
+    private Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence, @Nullable StallGroup group) {
+        this.group = group;
+        this.inGroup = group == null ? null : group.new Path();
         this.limit = limit;
         this.clock = clock;
         this.fairShare = new FairShare(limit);
@@ -53,6 +68,9 @@ public final class Gate {
             return refuseAsFull(now);
         }
         stall.sent(now);
+        if (inGroup != null) {
+            inGroup.sent(now);
+        }
         inFlight += claim.weight();
         fairShare.add(claim, heavy, 1);
         return new Permit(claim, heavy, now, epoch, inStall);
@@ -71,6 +89,10 @@ public final class Gate {
 
     private Admission.@Nullable Refusal shutAt(long now, boolean probe) {
         inStall |= stall.stalled(now);
+        if (group != null && group.stalled(now)) {
+            inStall = true;
+            return probe || group.probeDue(now) ? null : Admission.Refusal.STALLED;
+        }
         if (inStall) {
             return probe || stall.probeDue(now) ? null : Admission.Refusal.STALLED;
         }
@@ -104,6 +126,9 @@ public final class Gate {
         long now = clock.nanos();
         if (alive) {
             stall.progressed();
+            if (group != null) {
+                group.progressed();
+            }
             if (inStall) {
                 reopen(now);
             }
@@ -115,6 +140,9 @@ public final class Gate {
         fairShare.add(permit.claim, permit.heavy, -1);
         if (queuedNanos >= 0) {
             stall.observeLatency(now - permit.startedAt);
+            if (group != null) {
+                group.observeLatency(now - permit.startedAt);
+            }
             fairShare.heavyLimit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);
             if (!permit.heavy) {
                 limit.sample(now, permit.claim.weight(), now - permit.startedAt, queuedNanos);

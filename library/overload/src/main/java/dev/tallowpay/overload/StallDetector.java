@@ -29,6 +29,11 @@ final class StallDetector {
 
     void sent(long now) {
         turnedAway(now);
+        probed(now);
+    }
+
+    /** For a call that adds no evidence. */
+    void probed(long now) {
         lastSent = now;
     }
 

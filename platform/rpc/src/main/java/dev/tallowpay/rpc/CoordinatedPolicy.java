@@ -3,8 +3,10 @@ package dev.tallowpay.rpc;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Gate;
 import dev.tallowpay.overload.QueueDelayLimit;
+import dev.tallowpay.overload.StallGroup;
 import dev.tallowpay.overload.Swamping;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +18,18 @@ public final class CoordinatedPolicy implements Policy {
 
     private @Nullable GateMetrics metrics;
     private final Map<Duration, Swamping> swampings = new HashMap<>();
+    private final Map<Flow, StallGroup> stallGroups = new EnumMap<>(Flow.class);
 
     @Override
     public Service outbound(Node node, Tier to, Flow flow, int shard, Service wire) {
         boolean backstop = flow.live() && node.self().tier() != Tier.GATEWAY;
         var target = flow.queueTarget().multipliedBy(backstop ? BACKSTOP_FACTOR : 1);
         Swamping swamping = node.self().tier() == Tier.GATEWAY ? swampingOf(target, node.loop()) : null;
-        var gate = new Gate(
-                new QueueDelayLimit(target, node.loop(), swamping), node.loop().roughClock());
+        var limit = new QueueDelayLimit(target, node.loop(), swamping);
+        Clock clock = node.loop().roughClock();
+        var gate = node.self().tier() == Tier.GATEWAY
+                ? new Gate(limit, clock, stallGroups.computeIfAbsent(flow, _ -> new StallGroup(clock)))
+                : new Gate(limit, clock);
         if (metrics == null) {
             metrics = new GateMetrics(node.metrics());
         }

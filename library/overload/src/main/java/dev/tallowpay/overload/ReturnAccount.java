@@ -18,6 +18,9 @@ final class ReturnAccount {
     /** Shards with fewer first attempts a second share one book, or chance would overfill some and leave others empty. */
     private static final double LEAST_SHARD_RATE = 5;
 
+    /** In a stall of all shards, chance overfills some small books. They borrow from the next so many. */
+    private static final int LENDERS = 4;
+
     private final Clock clock;
     private final UsualRate usual = new UsualRate();
     private final RateMeter firsts;
@@ -73,7 +76,15 @@ final class ReturnAccount {
         double slotsPerSecond = quietEdge
                 ? share * Math.max(QUIET_FLOOR, usualRate)
                 : Math.min(share, shareLeftByUnbooked(now)) * Math.max(BUSY_FLOOR, usualRate);
-        OptionalLong wait = book.book(slotsPerSecond / (shared ? 1 : shards), patienceNanos, precision);
+        double bookPerSecond = slotsPerSecond / (shared ? 1 : shards);
+        OptionalLong wait = book.book(bookPerSecond, patienceNanos, precision);
+        for (int step = 1; wait.isEmpty() && !shared && step <= Math.min(LENDERS, shards - 1); step++) {
+            AppointmentBook lender = books[(shard + step) % shards + 1];
+            // One with few slots taken is of a shard that was well, and would send this one's callers back too fast.
+            if (lender != null && lender.backlogNanos() > book.backlogNanos() / 2) {
+                wait = lender.book(bookPerSecond, patienceNanos, precision);
+            }
+        }
         if (wait.isPresent() && now + wait.getAsLong() - bookedUntil > 0) {
             bookedUntil = now + wait.getAsLong();
         }

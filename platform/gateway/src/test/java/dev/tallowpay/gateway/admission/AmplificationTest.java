@@ -70,6 +70,15 @@ class AmplificationTest {
         assertThat(figures.finished()).isGreaterThan(0.9);
     }
 
+    @Test
+    void shardsWithADozenCallsASecondAtEachGatewayLoseNoCheckoutToChance() {
+        var load = new Load(4, 2000, 30, 0, 40);
+
+        Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 4, CALM_S, CALM_S + 4)), 1);
+
+        assertThat(figures.finished()).isGreaterThan(0.999);
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.5})
     void holdsWhenEachOfManyGatewaysSeesThreeCallsASecond(double foreignShare) {

@@ -99,6 +99,9 @@ public final class Gateway {
         if (!pings.isEmpty()) {
             flushPings();
         }
+        if (current != null) {
+            current.pingIfNearlyQuiet(now);
+        }
         for (int i = connections.size() - 1; i >= 0; i--) {
             Http2Connection connection = connections.get(i);
             if (!connection.flush(now)) {

@@ -92,6 +92,13 @@ final class Http2Connection {
         return open() && unheardBytes > 0 && now - unheardSince > QUIET_NANOS;
     }
 
+    /** Requests that wait behind a gateway must not make its connection seem quiet, or a stall would redial them all. */
+    void pingIfNearlyQuiet(long now) {
+        if (open() && unheardBytes > 0 && pings.isEmpty() && now - unheardSince > QUIET_NANOS * 2 / 3) {
+            ping(List.of(), now);
+        }
+    }
+
     void send(Exchange exchange, long now) {
         Stream stream = new Stream(nextStream, exchange);
         nextStream += 2;

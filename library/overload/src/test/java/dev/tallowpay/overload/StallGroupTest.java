@@ -22,7 +22,7 @@ class StallGroupTest {
         assertThat(sent).filteredOn(permit -> !permit.probe()).hasSizeBetween(70, 80);
         assertThat(sent).filteredOn(Gate.Permit::probe).hasSizeBetween(15, 18);
 
-        sent.getLast().answered(0);
+        sent.get(sent.size() - 1).answered(0);
         time.runUntil(1.05);
         assertThat(gates).allMatch(gate -> gate.enter(Claim.ANONYMOUS, false) instanceof Gate.Permit);
     }
@@ -32,7 +32,7 @@ class StallGroupTest {
         callForASecond(call -> call % 7);
 
         assertThat(gates.subList(0, 7)).allMatch(Gate::stalled);
-        assertThat(gates.getLast().enter(Claim.ANONYMOUS, false))
+        assertThat(gates.get(7).enter(Claim.ANONYMOUS, false))
                 .isInstanceOfSatisfying(
                         Gate.Permit.class, permit -> assertThat(permit.probe()).isFalse());
     }

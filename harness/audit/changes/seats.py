@@ -1,6 +1,7 @@
 """Rounds in which replicas stay dead, and their groups go on without them."""
 
 import time
+from pathlib import Path
 
 from audit.changes.apply import check_books, follow
 from audit.cluster import Failure, Node
@@ -45,12 +46,24 @@ def dead_zone(stage: Stage) -> None:
 
 def outvoted_disks(stage: Stage) -> None:
     """As `lost-disks`, after C has been voted out. B's old disk still takes C for a member."""
-    groups = [stage.random.sample(stage.cluster.group(g), 3) for g in stage.some_groups()]
-    a, b, c = ([group[role] for group in groups] for role in range(3))
+    a, b, c = stage.cast()
     backups = [None, stage.back_up(b[1])]
     with stage.fault("lost disks", a + b + c):
         _kill_for_a_while(stage, c)
         stage.lose_disks(a, b, c, backups)
+
+
+def changing_voters(stage: Stage) -> None:
+    """C is voted out and taken back, and then A. B returns to the time when only A and B voted."""
+    a, b, c = stage.cast()
+    with stage.fault("lost disks", a + b + c):
+        _kill_for_a_while(stage, c)
+        backups: list[Path | None] = [stage.back_up(node) for node in b]
+        stage.cluster.start(c)
+        for node in c:
+            stage.await_ready(node)
+        _kill_for_a_while(stage, a)
+        stage.lose_disks(c, b, a, backups)
 
 
 def replaced_replicas(stage: Stage) -> None:

@@ -73,8 +73,7 @@ def lost_disks(stage: Stage) -> None:
     B and C are then a majority that lacks acknowledged writes. One group's B gets an empty
     disk, and the other's an old one.
     """
-    groups = [stage.random.sample(stage.cluster.group(g), 3) for g in stage.some_groups()]
-    a, b, c = ([group[role] for group in groups] for role in range(3))
+    a, b, c = stage.cast()
     backups = [None, stage.back_up(b[1])]
     with stage.fault("lost disks", a + b + c):
         stage.cluster.kill(c)
@@ -161,6 +160,7 @@ ROUNDS = {
         Round(tiers.resized_tiers, changes=True),
         Round(seats.dead_zone, changes=True),
         Round(seats.outvoted_disks, changes=True),
+        Round(seats.changing_voters, changes=True),
         Round(seats.replaced_replicas, changes=True),
         Round(hosts.added_host, needs="hosts", changes=True),
         Round(hosts.interrupted_move, needs="hosts", changes=True),

@@ -77,6 +77,11 @@ class Stage:
     def some_groups(self) -> list[int]:
         return self.random.sample(self.cluster.groups, 2)
 
+    def cast(self) -> list[list[Node]]:
+        """Three roles, each played by one replica of each of two groups."""
+        groups = [self.random.sample(self.cluster.group(g), 3) for g in self.some_groups()]
+        return [list(role) for role in zip(*groups)]
+
     def any(self, tier: str) -> Node:
         return self.random.choice(self.cluster.tier(tier))
 

@@ -1,6 +1,8 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.Holders;
+import dev.tallowpay.raft.Membership;
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Members;
@@ -29,15 +31,21 @@ final class Judge {
     private long lastObserved;
     private long commands;
     private long reads;
-    private List<Integer> seated = List.of(0, 1, 2);
-    private List<Integer> voters = seated;
+    private Membership lastMembers = Membership.of(Members.getDefaultInstance());
+    private final Set<Members> committedMembers = new HashSet<>(Set.of(Members.getDefaultInstance()));
     private long changes;
     private long forcedChanges;
     private boolean lookingAway;
+    private boolean watchingRejoins;
 
     /** For a group that only supplies disks, and may begin in the middle of a history. */
     void lookAway() {
         lookingAway = true;
+    }
+
+    /** Finds a hasty rejoin at once, where otherwise it takes a few more faults to lose a write. */
+    void watchRejoins() {
+        watchingRejoins = true;
     }
 
     long nextCommand() {
@@ -94,12 +102,33 @@ final class Judge {
     private void changed(Batch batch) {
         Members members = batch.getMembers();
         for (int voter : members.getVotersList()) {
-            require(voters.contains(voter) || voter >= seated.get(Holders.seat(voter)), "a fenced holder got a vote");
+            // The survivor of a pair must go on with the witness, whoever that is.
+            boolean needed = batch.getNonce() != 0 && voter == lastMembers.witness();
+            require(lastMembers.votes(voter) || needed || !lastMembers.fences(voter), "a fenced holder got a vote");
         }
-        voters = members.getVotersList();
-        seated = members.getSeatedList();
+        lastMembers = Membership.of(members);
+        committedMembers.add(members);
         changes++;
         forcedChanges += batch.getNonce() == 0 ? 0 : 1;
+    }
+
+    void believesCommitted(Members members) {
+        require(
+                lookingAway || committedMembers.contains(members),
+                "a replica keeps a membership that was never committed");
+    }
+
+    /** The index of the last entry that any replica has applied. */
+    int committed() {
+        return history.size() - 1;
+    }
+
+    /** Others now rely on this replica, whose disk was lost, so it must hold all that was committed when it started. */
+    void rejoined(Storage log, int committedAtStart) {
+        Position needed = history.get(committedAtStart).position();
+        require(
+                !watchingRejoins || needed.index() <= log.base().index() || log.contains(needed),
+                "a replica rejoined without a committed entry");
     }
 
     long changes() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MembershipSimulationTest {
     private static final long FIRST_SEED = Long.getLong("sim.first", 0);
     private static final long SEEDS = Long.getLong("sim.seeds", 1_000);
+    private static final long SEEDS_FOR_A_BUG = 20_000;
 
     private static final Map<String, ToLongFunction<Reseating>> COUNTS = new TreeMap<>(Map.of(
             "writes", Reseating::writes,
@@ -48,7 +49,7 @@ class MembershipSimulationTest {
     @ParameterizedTest
     @MethodSource("bugs")
     void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
-        Optional<String> failure = mutant.simulate(SEEDS, scratch);
+        Optional<String> failure = mutant.simulate(SEEDS_FOR_A_BUG, scratch);
 
         System.out.printf("%s: %s%n", mutant, failure.orElse("not found"));
         assertThat(failure).isPresent();
@@ -58,39 +59,77 @@ class MembershipSimulationTest {
         return List.of(
                 new Mutant(
                         "a replica that starts believes its own membership",
+                        0,
                         "Rejoin",
                         ".filter(_ -> conflict.isEmpty())",
                         ".filter(_ -> false)"),
+                new Mutant("a witness need not report", 0, "Rejoin", "latest.members()", "latest.voters()"),
                 new Mutant(
                         "an empty disk never votes, even in a pair",
+                        0,
                         "Rejoin",
                         "latest.isPair() && emptyPeers == 0",
                         "false"),
                 new Mutant(
                         "a learner gets its vote in one step",
+                        0,
                         "Seating",
                         "current.withWitness(feed.follower())",
                         "current.isPair() ? current.withVoter(feed.follower()) : current.withWitness(feed.follower())"),
-                new Mutant("a fenced holder is taken back", "Seating", "log.membership().fences(holder)", "false"),
+                new Mutant(
+                        "a voter leaves in one step",
+                        0,
+                        "Seating",
+                        "current.withWitness(feed.follower())",
+                        "current.isPair() ? current.withWitness(feed.follower()) : current.withWitness(feed.follower()).withoutWitness()"),
+                new Mutant("a fenced holder is taken back", 0, "Seating", "log.membership().fences(holder)", "false"),
+                new Mutant(
+                        "a change does not wait for the last",
+                        0,
+                        "Leader",
+                        "log.membership().at().index() <= log.commit()",
+                        "true"),
+                new Mutant(
+                        "a change does not wait for the term's first entry",
+                        0,
+                        "Leader",
+                        "seatingDue && serving()",
+                        "seatingDue"),
                 new Mutant(
                         "a pair commits on the follower's disk alone",
+                        0,
                         "Leader",
                         "voters.size() == 2 ? voters.getLast().match() : 0",
                         "voters.getLast().match()"),
-                new Mutant("a learner's copy counts", "Followers", "membership.votes(feed.follower())", "true"),
+                new Mutant("a learner's copy counts", 0, "Followers", "membership.votes(feed.follower())", "true"),
                 new Mutant(
                         "a learner gets what is not committed",
+                        0,
                         "Followers",
                         "feed.flush(log.commit(), 0)",
                         "feed.flush(log.last().index(), 0)"),
                 new Mutant(
                         "a replica without a vote stands",
+                        0,
                         "Member",
                         "loss.applyTo(log.membership())",
                         "log.membership().votes(config.self()) ? loss.applyTo(log.membership()) : log.membership().withVoter(config.self())"),
-                new Mutant("the membership goes with the log", "Marks", ".setMembers(committed.toWire())", ""),
+                new Mutant(
+                        "an overwritten change stays in force",
+                        0,
+                        "RaftLog",
+                        "memberships.forgetAfter(stillDurable);",
+                        ""),
+                new Mutant("the membership goes with the log", 0, "Marks", ".setMembers(committed.toWire())", ""),
+                new Mutant(
+                        "a survivor passes over the witness",
+                        0,
+                        "DeclaredLoss",
+                        "return membership.hasWitness()",
+                        "return false"),
                 new Mutant(
                         "a survivor's new partner is not put in the log",
+                        0,
                         "Leader",
                         "electors.equals(log.membership())",
                         "true"));

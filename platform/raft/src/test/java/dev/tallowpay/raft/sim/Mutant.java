@@ -13,11 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import javax.tools.ToolProvider;
 
-/** The core with one bug planted in a copy of its source, so that the product needs no switch for it. */
-record Mutant(String bug, String className, String right, String wrong) {
+/**
+ * The core with one bug planted in a copy of its source, so that the product needs no switch for it.
+ *
+ * @param likelySeed found it last time. It only saves the search, and goes stale when the core or the faults change
+ */
+record Mutant(String bug, long likelySeed, String className, String right, String wrong) {
     private static final Path SOURCES = Path.of("src/main/java/dev/tallowpay/raft");
 
-    /** What the simulation first finds wrong with it, within this many seeds. */
+    /** What the simulation finds wrong with it, within this many seeds. */
     Optional<String> simulate(long seeds, Path scratch) throws IOException, ReflectiveOperationException {
         String source = Files.readString(SOURCES.resolve(className + ".java"));
         assertThat(source).as("the code that is to be broken").containsOnlyOnce(right);
@@ -34,8 +38,8 @@ record Mutant(String bug, String className, String right, String wrong) {
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             Object failure = loader.loadClass(Reseating.class.getName())
-                    .getMethod("firstFailure", long.class)
-                    .invoke(null, seeds);
+                    .getMethod("firstFailure", long.class, long.class)
+                    .invoke(null, likelySeed, seeds);
             return ((Optional<?>) failure).map(String::valueOf);
         }
     }

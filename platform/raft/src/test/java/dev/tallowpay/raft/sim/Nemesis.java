@@ -1,11 +1,9 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.Membership;
-import dev.tallowpay.raft.fence.Fence;
-import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws faults at random. Each seed has its own pace and its own subset of the faults: with all of them all the
@@ -22,7 +20,7 @@ final class Nemesis {
     private final Operator operator;
     private long disksLost;
     private long disksRefused;
-    /** The chance that a vote, a change of members, or a new leader's first messages, set off a fault at once. */
+    /** The chance that a vote, or a new leader's first messages, set off a fault at once. */
     private double ambush;
     /** The chance that an old message is delivered again when a replica asks for reports or votes. */
     private double echo;
@@ -30,7 +28,7 @@ final class Nemesis {
     private int target = NOBODY;
     private long lastTerm;
     private int lettersInTerm;
-    private long lastChange;
+    private @Nullable Saboteur saboteur;
 
     Nemesis(Group group, boolean mountsForeignDisks) {
         this.group = group;
@@ -50,8 +48,8 @@ final class Nemesis {
                         .setMischief(world.chance(0.5) ? 0 : world.random().nextDouble(0.3)),
                 () -> group.setPausesInAppend(world.random().nextDouble(0.05)),
                 () -> victim().deliver(server -> server.skipClock(world.between(100, 5_000))),
-                () -> loseDisk(true),
-                () -> loseDisk(false));
+                () -> loseDisk(victim(), true),
+                () -> loseDisk(victim(), false));
         while (faults.size() < 2) {
             all.stream().filter(fault -> world.chance(0.6)).forEach(faults::add);
         }
@@ -67,13 +65,21 @@ final class Nemesis {
     /** Adds long absences, moves and replacements to the faults. */
     Operator changeMembers() {
         List<Runnable> changes = List.of(
-                () -> victim().goDown(world.between(1_000, 10_000)), () -> operator.move(victim()), this::replace);
+                () -> victim().goDown(world.between(1_000, 10_000)),
+                () -> operator.move(victim()),
+                () -> replace(victim()));
         changes.stream().filter(_ -> world.chance(0.7)).forEach(faults::add);
+        saboteur = new Saboteur(group, victim -> {
+            if (world.chance(0.4)) {
+                replace(victim);
+            } else {
+                loseDisk(victim, world.chance(0.5));
+            }
+        });
         return operator;
     }
 
-    private void replace() {
-        Machine victim = victim();
+    private void replace(Machine victim) {
         if (mayLoseTheDiskOf(victim)) {
             operator.replace(victim);
         }
@@ -94,14 +100,8 @@ final class Nemesis {
             lastTerm = message.getTerm();
             lettersInTerm = 0;
         }
-        for (Entry entry : message.getAppend().getEntriesList()) {
-            long change = Membership.isChange(entry.getPayload())
-                    ? Fence.open(entry.getPayload()).getMembers().getIndex()
-                    : 0;
-            if (change > lastChange) {
-                lastChange = change;
-                lettersInTerm = 8;
-            }
+        if (saboteur != null) {
+            saboteur.overhear(letter);
         }
         if (++lettersInTerm < 16 && world.chance(ambush)) {
             world.after(world.between(0.01, 2), () -> strikeAt(world.chance(0.5) ? letter.from() : letter.to()));
@@ -139,6 +139,9 @@ final class Nemesis {
     void relent() {
         ambush = 0;
         echo = 0;
+        if (saboteur != null) {
+            saboteur.relent();
+        }
         group.world().runFor(2);
         group.network().heal();
         group.network().setMischief(0);
@@ -205,8 +208,7 @@ final class Nemesis {
         });
     }
 
-    private void loseDisk(boolean wipe) {
-        Machine victim = victim();
+    private void loseDisk(Machine victim, boolean wipe) {
         if (mayLoseTheDiskOf(victim)) {
             disksLost++;
             if (wipe) {

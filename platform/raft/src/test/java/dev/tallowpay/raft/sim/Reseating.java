@@ -19,6 +19,7 @@ public record Reseating(
     static Reseating run(long seed) {
         Duration patience = Duration.ofMillis(200 + 300 * (seed % 5));
         Group group = new Group(seed, seed % 2 == 0 ? 0 : 0.3, _ -> Witnesses.ALL, patience);
+        group.judge().watchRejoins();
         Nemesis nemesis = new Nemesis(group, seed % 3 == 0);
         Operator operator = nemesis.changeMembers();
         String failure = "";
@@ -47,15 +48,15 @@ public record Reseating(
     }
 
     /** For {@link Mutant}, which calls it in another class loader. */
-    public static Optional<String> firstFailure(long seeds) {
-        return LongStream.range(0, (seeds + 49) / 50)
-                .mapToObj(batch -> LongStream.range(50 * batch, 50 * batch + 50)
-                        .parallel()
-                        .mapToObj(Reseating::run)
-                        .filter(run -> !run.failure.isEmpty())
-                        .findFirst())
-                .flatMap(Optional::stream)
+    public static Optional<String> firstFailure(long likelySeed, long seeds) {
+        return firstFailure(LongStream.of(likelySeed))
+                .or(() -> firstFailure(LongStream.range(0, seeds).parallel()));
+    }
+
+    private static Optional<String> firstFailure(LongStream seeds) {
+        return seeds.mapToObj(Reseating::run)
+                .filter(run -> !run.failure.isEmpty())
                 .map(run -> "seed " + run.seed + ": " + run.failure)
-                .findFirst();
+                .findAny();
     }
 }

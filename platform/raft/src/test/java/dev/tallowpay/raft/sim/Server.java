@@ -21,10 +21,12 @@ final class Server implements Host {
     private final Raft raft;
     private final Application application;
 
+    private final int committedAtStart;
     private final double clockRate;
     private long clockOffset;
     private boolean turnEnding;
     private boolean fetching;
+    private boolean rejoined;
 
     Server(Group group, Machine machine, RaftConfig config, String name, SimLog log, AppState state, Lineage lineage) {
         this.group = group;
@@ -33,6 +35,7 @@ final class Server implements Host {
         this.log = log;
         world = group.world();
         self = config.self();
+        committedAtStart = machine.diskSound() ? 0 : group.judge().committed();
         clockRate = 1 + group.clockSkew() * world.random().nextDouble(-1, 1);
         clockOffset = world.random().nextLong();
         raft = new Raft(
@@ -102,6 +105,13 @@ final class Server implements Host {
             group.judge().leads(raft.term(), name);
         }
         application.advance();
+        if (!rejoined && raft.state() != Raft.State.REJOINING) {
+            rejoined = true;
+            group.judge().rejoined(log, committedAtStart);
+        }
+        if (rejoined) {
+            group.judge().believesCommitted(raft.lineage().getMembers());
+        }
     }
 
     /** A pause inside one step, as this process's clock sees it. */

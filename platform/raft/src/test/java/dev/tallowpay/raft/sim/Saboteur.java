@@ -1,0 +1,69 @@
+package dev.tallowpay.raft.sim;
+
+import dev.tallowpay.raft.Membership;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.raft.wire.Members;
+import java.util.function.Consumer;
+
+/**
+ * Aims at changes of membership, each of which takes one round trip. As one leaves the leader, it cuts a voter off, so
+ * that the replicas disagree on who they are. Once the rest have gone on, one of them loses its disk or is declared lost,
+ * and another is cut off in turn.
+ */
+final class Saboteur {
+    private final Group group;
+    private final World world;
+    private final Consumer<Machine> lose;
+
+    private double zeal;
+    private long lastChange;
+    private boolean busy;
+
+    /** {@code lose} does nothing if the group could not bear it. */
+    Saboteur(Group group, Consumer<Machine> lose) {
+        this.group = group;
+        this.lose = lose;
+        world = group.world();
+        zeal = world.random().nextDouble(0.7);
+    }
+
+    void relent() {
+        zeal = 0;
+    }
+
+    void overhear(Group.Letter letter) {
+        for (Entry entry : letter.message().getAppend().getEntriesList()) {
+            if (Membership.isChange(entry.getPayload())) {
+                Members change = Fence.open(entry.getPayload()).getMembers();
+                if (change.getIndex() > lastChange && !busy && world.chance(zeal)) {
+                    strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
+                }
+                lastChange = Math.max(lastChange, change.getIndex());
+            }
+        }
+    }
+
+    private void strike(int voter) {
+        busy = true;
+        group.network().isolate(voter);
+        world.after(world.between(100, 2_000), () -> {
+            group.network().heal();
+            if (zeal > 0) {
+                lose.accept(otherThan(voter));
+                group.network().isolate(otherThan(voter).self());
+            }
+            world.after(world.between(300, 3_000), () -> {
+                group.network().heal();
+                busy = false;
+            });
+        });
+    }
+
+    private Machine otherThan(int holder) {
+        var others = group.machines().stream()
+                .filter(machine -> machine.self() != holder)
+                .toList();
+        return others.get(world.random().nextInt(others.size()));
+    }
+}

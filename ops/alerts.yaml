@@ -69,6 +69,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not caught up with its group."
+      - alert: ReplicaVotedOut
+        expr: min by (group) (tallowpay_store_voters and tallowpay_store_leader == 1) < 3
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Store group {{ $labels.group }} has only two voters."
       - alert: LeaderFlapping
         expr: max by (group) (changes(tallowpay_store_term[10m])) > 5
         for: 1m

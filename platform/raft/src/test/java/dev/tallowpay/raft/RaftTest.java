@@ -98,6 +98,17 @@ class RaftTest implements Host {
         assertThat(sent.getLast().hasVote()).isTrue();
     }
 
+    @Test
+    void aReplicaDoesWithoutOnePeerThatIsDeclaredLostButNeverWithoutTwo() {
+        raft.replaceBy(Holders.of(1, 1));
+        raft.replaceBy(Holders.of(2, 1));
+        assertThat(raft.admitted()).isFalse();
+        assertThat(raft.awaited()).containsExactly(1);
+
+        report(1, 1, 1);
+        assertThat(raft.admitted()).isTrue();
+    }
+
     /** In term 4. */
     private void becomeCandidate() {
         report(1, 3, 1);

@@ -82,7 +82,8 @@ class FileLogModelTest {
             Ballot ballot = new Ballot(++term, random.nextInt(-2, 3));
             return log -> log.save(ballot);
         }
-        Entry entry = entry(term, Character.toString('a' + draw % 26).repeat(random.nextInt(largest)));
+        // A change of members begins with the byte of '*'.
+        Entry entry = entry(term, Character.toString(draw % 10 == 0 ? '*' : 'a' + draw % 26).repeat(random.nextInt(largest)));
         return log -> log.append(entry);
     }
 
@@ -90,6 +91,7 @@ class FileLogModelTest {
         assertThat(log.ballot()).isEqualTo(model.ballot());
         assertThat(log.base()).isEqualTo(model.base());
         assertThat(log.last()).isEqualTo(model.last());
+        assertThat(log.changes()).isEqualTo(model.changes());
         assertThat(entries(log).equals(entries(model))).as("all entries").isTrue();
         long from = random.nextLong(model.base().index(), model.last().index() + 1);
         assertThat(log.termAt(from)).isEqualTo(model.termAt(from));

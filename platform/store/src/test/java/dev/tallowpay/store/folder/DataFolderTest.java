@@ -1,0 +1,27 @@
+package dev.tallowpay.store.folder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.raft.wire.Lineage;
+import dev.tallowpay.raft.wire.Mark;
+import dev.tallowpay.raft.wire.Members;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @Test
+    void aRestoredShardKeepsItsHistoryButNotItsMembers(@TempDir Path dir) throws IOException {
+        Lineage history = Lineage.newBuilder().addOpenings(Mark.newBuilder().setIndex(1).setTerm(1)).build();
+        Members moved = Members.newBuilder().addVoters(1).addVoters(5).build();
+        Path checkpoint = Files.createDirectory(dir.resolve("checkpoint"));
+        LineageFile.write(checkpoint, history.toBuilder().setMembers(moved).build());
+        DataFolder folder = new DataFolder(dir.resolve("store-0"), Seat.of(1, 0));
+
+        folder.seed(checkpoint);
+
+        assertThat(folder.lineage()).isEqualTo(history);
+    }
+}

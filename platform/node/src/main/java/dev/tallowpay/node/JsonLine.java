@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 
 /** Writes a map as one line of JSON. */
@@ -32,6 +33,12 @@ final class JsonLine {
                 write(out, field.getValue());
             }
             out.writeEndObject();
+        } else if (value instanceof List<?> items) {
+            out.writeStartArray();
+            for (Object item : items) {
+                write(out, item);
+            }
+            out.writeEndArray();
         } else {
             out.writeObject(value instanceof Number || value instanceof Boolean ? value : value.toString());
         }

@@ -83,7 +83,8 @@ class FileLogModelTest {
             return log -> log.save(ballot);
         }
         // A change of members begins with the byte of '*'.
-        Entry entry = entry(term, Character.toString(draw % 10 == 0 ? '*' : 'a' + draw % 26).repeat(random.nextInt(largest)));
+        Entry entry = entry(
+                term, Character.toString(draw % 10 == 0 ? '*' : 'a' + draw % 26).repeat(random.nextInt(largest)));
         return log -> log.append(entry);
     }
 

@@ -82,7 +82,8 @@ class MembershipSimulationTest {
                         "Seating",
                         "current.withWitness(feed.follower())",
                         "current.isPair() ? current.withWitness(feed.follower()) : current.withWitness(feed.follower()).withoutWitness()"),
-                new Mutant("a fenced holder is taken back", 5781, "Seating", "log.membership().fences(holder)", "false"),
+                new Mutant(
+                        "a fenced holder is taken back", 5781, "Seating", "log.membership().fences(holder)", "false"),
                 new Mutant(
                         "a change does not wait for the last",
                         3451,

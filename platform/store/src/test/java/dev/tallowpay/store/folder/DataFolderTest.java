@@ -14,7 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DataFolderTest {
     @Test
     void aRestoredShardKeepsItsHistoryButNotItsMembers(@TempDir Path dir) throws IOException {
-        Lineage history = Lineage.newBuilder().addOpenings(Mark.newBuilder().setIndex(1).setTerm(1)).build();
+        Lineage history = Lineage.newBuilder()
+                .addOpenings(Mark.newBuilder().setIndex(1).setTerm(1))
+                .build();
         Members moved = Members.newBuilder().addVoters(1).addVoters(5).build();
         Path checkpoint = Files.createDirectory(dir.resolve("checkpoint"));
         LineageFile.write(checkpoint, history.toBuilder().setMembers(moved).build());

@@ -23,7 +23,7 @@ final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Backup.Result backup = Backup.take(dir.open(), out);
+        Backup.Result backup = Backup.take(dir.openCurrent(), out);
         System.out.printf(
                 "%s holds every write acknowledged before %s, and the token key: keep it private.%n"
                         + "%,d bytes, of which %,d were fetched. Credits between shards waited %d ms.%n",

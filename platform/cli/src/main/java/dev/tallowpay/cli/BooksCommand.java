@@ -16,7 +16,7 @@ final class BooksCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Books books = Books.of(dir.open());
+        Books books = Books.of(dir.openCurrent());
         System.out.printf("Trial balance at %s%n%-22s %14s %28s%n", books.at(), "", "COUNT", "MINOR UNITS");
         books.balances()
                 .forEach((kind, line) -> System.out.printf(ROW, kind + " balances", line.count(), line.total()));

@@ -2,6 +2,8 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -23,6 +25,22 @@ final class ClusterDir {
         return Cluster.open(dir);
     }
 
+    /** With the map that running nodes have, since this machine may have missed a change. */
+    Cluster openCurrent() {
+        Cluster cluster = open();
+        hearsFromNodes(cluster);
+        return cluster;
+    }
+
+    private static boolean hearsFromNodes(Cluster cluster) {
+        try {
+            return new Directory(cluster).refresh();
+        } catch (InputException noSecrets) {
+            // The command itself makes them, or says what is wrong with them.
+            return false;
+        }
+    }
+
     /** For launching nodes beside any that are running. */
     static Cluster join(Cluster cluster) {
         noteEdits(cluster);
@@ -32,7 +50,8 @@ final class ClusterDir {
 
     static void noteEdits(Cluster cluster) {
         if (cluster.topologyEdited()) {
-            System.err.println("topology.yaml has been edited; that takes effect after 'down' and 'up'.");
+            System.err.println(
+                    "topology.yaml has been edited; that takes effect with 'apply', or after 'down' and 'up'.");
         }
     }
 
@@ -41,7 +60,17 @@ final class ClusterDir {
                 .orElseGet(() -> exists() ? Cluster.wantedTopology(dir) : Topology.load("small"));
     }
 
-    Cluster init(Topology topology) {
-        return Cluster.init(dir, topology);
+    /** Makes the folder, or puts the topology in force. Another shape is for a cluster that is stopped on every host. */
+    Cluster init(Optional<String> named) {
+        if (exists()) {
+            Cluster cluster = open();
+            if (hearsFromNodes(cluster) && !topology(named).hasShapeOf(cluster.intendedTopology())) {
+                cluster.requireOriginal();
+                throw new InputException(
+                        dir
+                                + " is running with another topology; change it with 'apply', or run 'down' on every host first");
+            }
+        }
+        return Cluster.init(dir, topology(named));
     }
 }

@@ -16,7 +16,7 @@ final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.init(dir.topology(topology));
+        Cluster cluster = dir.init(topology);
         System.out.println("Prepared " + cluster.dir() + " for topology "
                 + cluster.topology().name() + ". It holds secrets: copy it privately.");
     }

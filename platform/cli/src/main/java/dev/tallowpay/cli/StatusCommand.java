@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.NodeStatus.State;
+import dev.tallowpay.cluster.change.Census;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.open();
+        Cluster cluster = dir.openCurrent();
         List<NodeStatus> nodes = cluster.status();
         System.out.println(ROW.formatted("NODE", "STATE", "PID", "DETAILS"));
         for (NodeStatus node : nodes) {
@@ -32,6 +33,11 @@ final class StatusCommand implements Runnable {
             String pid = node.pid().isPresent() ? Long.toString(node.pid().getAsLong()) : "-";
             System.out.println(ROW.formatted(node.slot().name(), state, pid, details(node.facts()))
                     .stripTrailing());
+        }
+        Census.ofStores(cluster).remedy(cluster.dir()).ifPresent(System.out::println);
+        if (!cluster.topology().hasShapeOf(cluster.intendedTopology())
+                || !cluster.map().arrivals().isEmpty()) {
+            System.out.println("A change of shape is under way; 'apply' on every host finishes it.");
         }
         ClusterDir.noteEdits(cluster);
         new Conformity(cluster)

@@ -24,6 +24,8 @@ import picocli.CommandLine.ScopeType;
             StartCommand.class,
             StopCommand.class,
             RunCommand.class,
+            ApplyCommand.class,
+            ReplaceCommand.class,
             TokenCommand.class,
             RotateCommand.class,
             BackupCommand.class,

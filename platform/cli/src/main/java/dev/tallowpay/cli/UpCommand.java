@@ -4,7 +4,6 @@ import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
-import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.Optional;
@@ -34,13 +33,13 @@ final class UpCommand implements Runnable {
             throw new InputException(
                     "--host needs the secrets that all hosts share: run 'init' once, and copy its folder to each host");
         }
-        Topology topology = dir.topology(topologyName);
-        Cluster whole = dir.init(topology);
+        Cluster whole = dir.init(topologyName);
         Cluster cluster = host.map(whole::onHost).orElse(whole);
         new Conformity(cluster).requireSupport();
         long began = System.nanoTime();
         long nodes = cluster.localSlots().stream().filter(slot -> !slot.spare()).count();
-        System.err.println("Starting " + nodes + " nodes of topology " + topology.name() + "...");
+        System.err.println(
+                "Starting " + nodes + " nodes of topology " + cluster.topology().name() + "...");
         cluster.up();
         System.out.printf(
                 "Taking writes after %.1f s. All nodes are listed in %s.%n",

@@ -1,19 +1,28 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.node.map.MapText;
+import dev.tallowpay.rpc.SlotTable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup keeps of a cluster's folder: its topology, and the secrets that its clients depend on. The link key is
  * left out, so that a restored cluster and the old one never take each other's nodes or disks for their own.
  *
  * @param secrets in Base64, by their paths in the folder
+ * @param slots which shard holds which slots; a backup that is older than the map has none
  */
-public record Blueprint(String topology, int shards, long openingCredit, Map<String, String> secrets) {
+public record Blueprint(
+        String topology,
+        int shards,
+        long openingCredit,
+        Map<String, String> secrets,
+        @Nullable String slots) {
     public static Blueprint of(Cluster cluster) {
         Folder folder = new Folder(cluster.dir());
         Topology topology = cluster.topology();
@@ -26,7 +35,16 @@ public record Blueprint(String topology, int shards, long openingCredit, Map<Str
                 secrets.put(name(folder, file), Base64.getEncoder().encodeToString(folder.read(file)));
             }
         }
-        return new Blueprint(TopologyWriter.write(topology), topology.shards(), topology.openingCredit(), secrets);
+        return new Blueprint(
+                TopologyWriter.write(topology),
+                topology.shards(),
+                topology.openingCredit(),
+                secrets,
+                MapText.format(cluster.slotTable()));
+    }
+
+    SlotTable slotTable() {
+        return slots == null ? SlotTable.founding(shards) : MapText.parseSlots(slots);
     }
 
     /** Writes these files, if it has them all. */

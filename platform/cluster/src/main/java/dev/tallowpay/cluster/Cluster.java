@@ -1,19 +1,30 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Machine;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -23,21 +34,21 @@ import javax.net.ssl.SSLContext;
  */
 public final class Cluster {
     private static final Duration UP_LIMIT = Duration.ofMinutes(3);
+    private static final int LOG_LINES_SHOWN = 2;
 
     private final Folder folder;
-    private final Topology topology;
+
     private final Function<Slot, Launch> launches;
     private final Optional<String> host;
     private final Processes processes;
     private volatile Layout layout;
 
-    private Cluster(Folder folder, Topology topology, Function<Slot, Launch> launches, Optional<String> host) {
+    private Cluster(Folder folder, Layout layout, Function<Slot, Launch> launches, Optional<String> host) {
         this.folder = folder;
-        this.topology = topology;
         this.launches = launches;
         this.host = host;
         this.processes = new Processes(folder);
-        this.layout = new Layout(topology, basePort());
+        this.layout = layout;
     }
 
     /** Makes the folder and its secrets, or applies a changed topology to a stopped cluster. Starts nothing. */
@@ -60,26 +71,46 @@ public final class Cluster {
         if (!folder.initialised()) {
             throw new InputException(dir + " holds no cluster; make one with 'up' or 'init'");
         }
-        return new Cluster(folder, folder.topology(), slot -> Launch.PRODUCTION, folder.host());
+        return new Cluster(folder, folder.layout(), slot -> Launch.PRODUCTION, folder.host());
     }
 
     /** The same cluster, with nodes launched as the function says each time one is started. */
     public Cluster launching(Function<Slot, Launch> launches) {
-        return new Cluster(folder, topology, launches, host);
+        return new Cluster(folder, layout, launches, host);
     }
 
     /** The same cluster, as seen by one of its machines. Without this, every host is taken to be this machine. */
     public Cluster onHost(String name) {
-        List<String> names = topology.hosts().stream().map(Host::name).toList();
+        List<String> names = Stream.concat(
+                        map().machines().stream().map(Machine::name),
+                        map().postings().stream().map(Posting::host))
+                .distinct()
+                .toList();
         if (!names.contains(name)) {
             throw new InputException("no host '" + name + "' in the topology; it has " + String.join(", ", names));
         }
-        return new Cluster(folder, topology, launches, Optional.of(name));
+        return asHost(name);
+    }
+
+    /** The same, for a machine that may be yet to join, or have left. */
+    public Cluster asHost(String name) {
+        return new Cluster(folder, layout, launches, Optional.of(name));
+    }
+
+    /** Whether the map has nodes on that host, or this folder has started some as it. */
+    public boolean hasBeenHost(String name) {
+        return folder.host().equals(Optional.of(name))
+                || map().postings().stream().map(Posting::host).anyMatch(name::equals);
+    }
+
+    /** The host that this machine is, unless it is all of them. */
+    public Optional<String> host() {
+        return host;
     }
 
     /** The same cluster, as seen by the node's host, unless this machine is known to be another. */
     public Cluster hosting(Slot slot) {
-        return host.isPresent() || topology.hosts().size() == 1
+        return host.isPresent() || topology().hosts().size() == 1
                 ? this
                 : onHost(slot.host().name());
     }
@@ -95,7 +126,38 @@ public final class Cluster {
 
     /** The topology in force. */
     public Topology topology() {
-        return topology;
+        return layout.topology();
+    }
+
+    /** As it will be once any change under way has ended. */
+    public Topology intendedTopology() {
+        return layout.intendedTopology();
+    }
+
+    /** The topology that was last put in force on this machine, which may have missed a change of shape. */
+    public Topology settings() {
+        return folder.settings();
+    }
+
+    /** As of the last {@link #reload}, launch, or change made through this object. */
+    public ClusterMap map() {
+        return layout.map();
+    }
+
+    public SlotTable slotTable() {
+        return map().slots();
+    }
+
+    /** Takes up the newest map and settings that the folder has. */
+    public void reload() {
+        layout = folder.layout();
+    }
+
+    /** Puts the settings of a topology in force here, once the map leads to its shape. */
+    public void adopt(Topology topology) {
+        Setup.adopt(folder, topology);
+        host.ifPresent(folder::setHost);
+        reload();
     }
 
     /** Whether topology.yaml says something else than is in force. */
@@ -112,13 +174,17 @@ public final class Cluster {
         return slots().stream().filter(slot -> slot.tier() == tier).toList();
     }
 
-    /** The slots whose processes run on this machine. */
+    /** The slots whose processes run on this machine, those that a change under way is bringing included. */
     public List<Slot> localSlots() {
-        return slots().stream().filter(this::isLocal).toList();
+        return layout.slotsOn(this::isLocal);
+    }
+
+    public Slot slot(Posting posting) {
+        return layout.slot(posting);
     }
 
     public Slot slot(String name) {
-        return slots().stream()
+        return known().stream()
                 .filter(slot -> slot.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new InputException("no node '" + name + "' in " + dir()));
@@ -131,6 +197,17 @@ public final class Cluster {
 
     public Path logFile(Slot slot) {
         return folder.log(slot);
+    }
+
+    /** The end of a node's log, for a message about its exit. */
+    public String logTail(Slot slot) {
+        try {
+            List<String> lines = Files.readAllLines(logFile(slot));
+            return logFile(slot) + " ends:\n"
+                    + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
+        } catch (IOException e) {
+            return "Its log cannot be read: " + e;
+        }
     }
 
     /** The bytes that sign bearer tokens. */
@@ -154,7 +231,8 @@ public final class Cluster {
 
     /** A client context that trusts this cluster's gateways, under any name, and no other server. */
     public SSLContext clientTls() {
-        return PinnedTrust.of(folder.gatewayIdentity(topology).certificate());
+        return PinnedTrust.of(Objects.requireNonNullElse(topology().gatewayCertificate(), folder.authority())
+                .certificate());
     }
 
     /** The node's process, if it exists, frozen or not. Never a stranger that was given the same pid. */
@@ -190,10 +268,10 @@ public final class Cluster {
             if (stopped.isEmpty()) {
                 throw new InputException(slot.name() + " is running already");
             }
-            JvmCommand command = Launching.prepare(folder, topology, layout, localSlots(), stopped);
+            JvmCommand command = Launching.prepare(folder, layout, localSlots(), stopped);
             Foreground.enter(dir());
             processes.record(slot, ProcessHandle.current().pid());
-            Manifest.write(folder, slots(), processes);
+            Manifest.write(folder, known(), processes);
             return command.of(slot, Launch.FOREGROUND);
         }));
     }
@@ -218,8 +296,31 @@ public final class Cluster {
 
     /** Drains and stops every node on this machine. */
     public void down() {
-        stop(slots());
+        stop(known());
         processes.terminateAll();
+    }
+
+    /** Drains and stops this machine's nodes that the map has no place for here, and brings cluster.json up to date. */
+    public void stopStrays(Duration grace) {
+        List<ProcessId> strays = folder.locked(() -> {
+            reload();
+            return processes.allBut(localSlots().stream().filter(this::runs).toList());
+        });
+        Processes.terminateAfter(strays, grace);
+        folder.locked(() -> {
+            Manifest.write(folder, known(), processes);
+            return folder;
+        });
+    }
+
+    /** Whether the slot's own process runs, and not an earlier one of its name that is on its way out. */
+    public boolean runs(Slot slot) {
+        return pid(slot).isPresent() && NodeConfigs.launchedFor(folder, slot);
+    }
+
+    /** Throws if this is a copy of the folder that the running nodes were started from. */
+    public void requireOriginal() {
+        Launching.requireOwnPorts(folder, localSlots());
     }
 
     /** Asks this machine's nodes how they are. A frozen node delays the answer by a second. */
@@ -233,30 +334,36 @@ public final class Cluster {
 
     /** A stopped cluster moves to other ports if its own have been taken and the topology does not fix them. */
     private Ports.Lease claimPorts() {
-        int basePort = basePort();
-        boolean pinned = topology.basePort().isPresent() || processes.anyRunning();
-        Ports.Lease lease =
-                pinned ? new Ports.Lease(basePort, List.of()) : Ports.lease(Layout.portCount(topology), basePort);
-        folder.setBasePort(lease.basePort());
-        return lease;
+        reload();
+        if (topology().basePort().isPresent() || processes.anyRunning()) {
+            return new Ports.Lease(PortNumbers.base(map()), List.of());
+        }
+        SortedSet<Integer> ports = PortNumbers.used(map());
+        return Ports.keep(ports).orElseGet(() -> {
+            int count = (int)
+                    map().postings().stream().flatMapToInt(PortNumbers::of).count();
+            Ports.Lease lease = Ports.leaseAvoiding(count, ports);
+            folder.keep(map().with(PortNumbers.all(map().postings(), lease.basePort())));
+            return lease;
+        });
     }
 
     /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
     private List<Slot> launch(Predicate<Slot> chosen) {
         List<Slot> stopped = stopped(chosen);
-        JvmCommand command = Launching.prepare(folder, topology, layout, localSlots(), stopped);
+        JvmCommand command = Launching.prepare(folder, layout, localSlots(), stopped);
         stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
-        Manifest.write(folder, slots(), processes);
+        Manifest.write(folder, known(), processes);
         return stopped;
     }
 
-    /** Takes up the ports that are recorded now. */
+    /** Takes up the map that is recorded now. */
     private List<Slot> stopped(Predicate<Slot> chosen) {
-        if (basePort() == 0) {
+        reload();
+        if (PortNumbers.base(map()) == 0) {
             throw new InputException(dir() + " has lost the record of its ports; run 'up' to choose them again");
         }
         host.ifPresent(folder::setHost);
-        layout = new Layout(topology, basePort());
         List<Slot> wanted = localSlots().stream().filter(chosen).toList();
         processes.awaitDying(wanted);
         return wanted.stream().filter(slot -> pid(slot).isEmpty()).toList();
@@ -269,12 +376,19 @@ public final class Cluster {
         }
     }
 
-    /** The first port, or 0 if the topology leaves it open and none has been chosen. */
-    private int basePort() {
-        return topology.basePort().orElseGet(folder::basePort);
+    /** One slot for each name. Of a node that is moving, this machine's if it has one. */
+    private List<Slot> known() {
+        Map<String, Slot> byName = new LinkedHashMap<>();
+        Stream.concat(layout.slotsOn(_ -> true).stream(), localSlots().stream())
+                .forEach(slot -> byName.put(slot.name(), slot));
+        return List.copyOf(byName.values());
     }
 
-    boolean isLocal(Slot slot) {
-        return host.map(slot.host().name()::equals).orElse(true);
+    public boolean isLocal(Slot slot) {
+        return isLocal(slot.host().name());
+    }
+
+    public boolean isLocal(String hostName) {
+        return host.map(hostName::equals).orElse(true);
     }
 }

@@ -111,6 +111,6 @@ public final class Conformity {
 
     private Map<String, String> terms() {
         Topology topology = cluster.topology();
-        return Terms.of(topology.openingCredit(), tier -> topology.tier(tier).slots(), Secrets.salt(folder));
+        return Terms.of(topology.openingCredit(), cluster.slotTable().foundingShards(), Secrets.salt(folder));
     }
 }

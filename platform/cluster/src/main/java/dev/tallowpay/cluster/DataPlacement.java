@@ -1,69 +1,74 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Remembers where the data is, and refuses a topology that would look for it elsewhere, or read it differently. */
+/** Refuses a change to a stopped cluster that would look for the data where it is not, or read it differently. */
 final class DataPlacement {
     private DataPlacement() {}
 
-    /** Writes a line for each group, with the hosts of its replicas. */
-    static void record(Folder folder, Topology topology) {
-        List<Slot> stores = stores(topology);
-        folder.write(
-                folder.placement(),
-                IntStream.range(0, topology.shards())
-                        .mapToObj(group -> String.join(" ", hosts(stores, group)) + "\n")
-                        .collect(Collectors.joining()));
-    }
-
-    static void check(Folder folder, Topology topology) {
-        List<String> recorded =
-                folder.text(folder.placement()).stream().flatMap(String::lines).toList();
-        if (!recorded.isEmpty() && recorded.size() != topology.shards()) {
+    static void checkTerms(Folder folder, Layout layout, Topology next) {
+        Topology current = layout.intendedTopology();
+        int shards = folder.storedMap().isPresent()
+                ? current.shards()
+                : recorded(folder, layout).size();
+        if (shards != next.shards()) {
             throw new InputException(
-                    "the data in %s is in %d shards and cannot be moved to %d; keep %d store nodes, or use a new folder"
-                            .formatted(
-                                    folder.dir(),
-                                    recorded.size(),
-                                    topology.shards(),
-                                    recorded.size() * Roster.REPLICAS));
+                    "the data in %s is in %d shards and cannot be moved to %d while it is stopped; keep %d store nodes, and add groups with 'apply' once it is up"
+                            .formatted(folder.dir(), shards, next.shards(), shards * Roster.REPLICAS));
         }
-        List<Slot> stores = stores(topology);
-        if (stores.stream().noneMatch(store -> Files.exists(folder.dataDir(store)))) {
-            return;
+        if (!current.hasShapeOf(next) && !layout.map().arrivals().isEmpty()) {
+            throw new InputException(folder.dir()
+                    + " is in the middle of a change; run 'up' with the topology of that change, and then 'apply'");
         }
-        if (folder.initialised() && folder.topology().openingCredit() != topology.openingCredit()) {
+        if (hasData(folder, layout) && current.openingCredit() != next.openingCredit()) {
             throw new InputException(
                     "the data in %s was written with opening_credit %d; another would change every balance that has not moved yet"
-                            .formatted(folder.dir(), folder.topology().openingCredit()));
+                            .formatted(folder.dir(), current.openingCredit()));
         }
+    }
+
+    static void checkMoves(Folder folder, Layout layout, ClusterMap next) {
+        List<List<String>> recorded = hasData(folder, layout) ? recorded(folder, layout) : List.of();
+        List<List<String>> wanted = hosts(next);
         for (int group = 0; group < recorded.size(); group++) {
-            List<String> before = List.of(recorded.get(group).split(" ", -1));
-            List<String> after = hosts(stores, group);
-            long moved = IntStream.range(0, Roster.REPLICAS)
-                    .filter(replica -> !before.get(replica).equals(after.get(replica)))
-                    .count();
-            if (moved > 1) {
+            List<String> before = recorded.get(group);
+            List<String> after = wanted.get(group);
+            if (IntStream.range(0, Roster.REPLICAS)
+                            .filter(seat -> !before.get(seat).equals(after.get(seat)))
+                            .count()
+                    > 1) {
                 throw new InputException(
-                        "store group %d would move from %s to %s, and lose the majority that has its data; move one replica at a time"
+                        "store group %d would move from %s to %s, and lose the majority that has its data; move one replica at a time, or use 'apply' while it runs"
                                 .formatted(group, before, after));
             }
         }
     }
 
-    private static List<Slot> stores(Topology topology) {
-        return new Layout(topology, 0)
-                .slots().stream().filter(slot -> slot.tier() == Tier.STORE).toList();
+    private static boolean hasData(Folder folder, Layout layout) {
+        return layout.slots().stream()
+                .anyMatch(slot -> slot.tier() == Tier.STORE && Files.exists(folder.dataDir(slot)));
     }
 
-    private static List<String> hosts(List<Slot> stores, int group) {
-        return stores.subList(group * Roster.REPLICAS, (group + 1) * Roster.REPLICAS).stream()
-                .map(slot -> slot.host().name())
+    /** The hosts of each group. In a folder that is older than the map, the only topology may be one that was edited. */
+    private static List<List<String>> recorded(Folder folder, Layout layout) {
+        return folder.text(folder.placement())
+                .filter(_ -> folder.storedMap().isEmpty())
+                .map(text ->
+                        text.lines().map(line -> List.of(line.split(" ", -1))).toList())
+                .orElseGet(() -> hosts(layout.map()));
+    }
+
+    private static List<List<String>> hosts(ClusterMap map) {
+        return map.inForce(Tier.STORE).stream()
+                .map(Posting::host)
+                .gather(Gatherers.windowFixed(Roster.REPLICAS))
                 .toList();
     }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.MapFolder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,12 +29,12 @@ record Folder(Path dir) {
         dir = dir.toAbsolutePath().normalize();
     }
 
-    /** The topology that users edit. It takes effect at the next {@code up} of a stopped cluster. */
+    /** The topology that users edit. It takes effect with {@code apply}, or at the next {@code up} of a stopped cluster. */
     Path topologyFile() {
         return dir.resolve("topology.yaml");
     }
 
-    /** The topology in force. */
+    /** The topology last put in force on this machine. Its settings count; of nodes and hosts, the map knows better. */
     Path appliedTopology() {
         return dir.resolve("applied-topology");
     }
@@ -62,7 +64,7 @@ record Folder(Path dir) {
         return dir.resolve("salt.key");
     }
 
-    /** The hosts of each group's replicas, kept apart from the topology, which users edit. */
+    /** The hosts of each group's replicas, in a folder that is older than the map. */
     Path placement() {
         return dir.resolve("placement");
     }
@@ -96,26 +98,58 @@ record Folder(Path dir) {
         return Files.exists(appliedTopology()) || Files.exists(topologyFile());
     }
 
-    /** The one in force. A folder of release 0.3.0 or earlier has only the users' file. */
-    Topology topology() {
+    MapFolder maps() {
+        return new MapFolder(dir.resolve("map"));
+    }
+
+    Optional<ClusterMap> storedMap() {
+        try {
+            return maps().read();
+        } catch (IOException e) {
+            throw new ClusterException("cannot read the cluster's map", e);
+        }
+    }
+
+    /** Keeps the map, unless a later version is here. */
+    void keep(ClusterMap map) {
+        try {
+            maps().prefer(map);
+        } catch (IOException e) {
+            throw new ClusterException("cannot write to " + maps().dir(), e);
+        }
+    }
+
+    /** A folder that is older than the map has the layout that its topology gave it. */
+    Layout layout() {
+        Topology settings = settings();
+        return new Layout(
+                storedMap()
+                        .orElseGet(() ->
+                                Planner.first(settings, settings.basePort().orElseGet(this::oldBasePort))),
+                settings);
+    }
+
+    /** A folder of release 0.3.0 or earlier has only the users' file. */
+    Topology settings() {
         return Topology.load((Files.exists(appliedTopology()) ? appliedTopology() : topologyFile()).toString());
     }
 
+    /** A file that has not been edited does not undo the changes that this machine has only heard of. */
     Topology wantedTopology() {
-        return Files.exists(topologyFile()) ? Topology.load(topologyFile().toString()) : topology();
+        return topologyEdited() ? Topology.load(topologyFile().toString()) : layout().intendedTopology();
     }
 
     boolean topologyEdited() {
-        return Files.exists(topologyFile()) && !topologyFileMeans(topology());
+        return Files.exists(topologyFile()) && !topologyFileMeans(settings());
     }
 
     /** Leaves the users' file, with its comments, alone if it means the same. */
     void putInForce(Topology topology) {
         String text = TopologyWriter.write(topology);
-        write(appliedTopology(), text);
         if (!topologyFileMeans(topology)) {
             write(topologyFile(), text);
         }
+        write(appliedTopology(), text);
     }
 
     private boolean topologyFileMeans(Topology topology) {
@@ -126,13 +160,9 @@ record Folder(Path dir) {
         }
     }
 
-    /** The first port, or 0 if none has been chosen. */
-    int basePort() {
+    /** Where a folder that is older than the map kept its first port; 0 if that is lost. */
+    private int oldBasePort() {
         return text(run("base-port")).map(Integer::parseInt).orElse(0);
-    }
-
-    void setBasePort(int port) {
-        write(run("base-port"), port + "\n");
     }
 
     /** The host that this machine last started nodes as. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.node.map.Machine;
 import dev.tallowpay.rpc.Tier;
 import java.net.InetAddress;
 import java.util.Set;
@@ -14,11 +15,19 @@ public record Host(String name, String address, Set<Tier> tiers) {
     public static final Host LOCAL = new Host("local", "127.0.0.1", Set.of(Tier.values()));
 
     /** A DNS name counts as another machine, so that every host comes to the same answer. */
-    boolean isLoopback() {
+    public boolean isLoopback() {
         try {
             return InetAddress.ofLiteral(address).isLoopbackAddress();
         } catch (IllegalArgumentException notALiteral) {
             return address.equals("localhost");
         }
+    }
+
+    static Host of(Machine machine) {
+        return new Host(machine.name(), machine.address(), machine.tiers());
+    }
+
+    Machine asMachine() {
+        return new Machine(name, address, tiers);
     }
 }

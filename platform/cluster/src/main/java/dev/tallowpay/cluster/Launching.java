@@ -8,24 +8,26 @@ final class Launching {
     private Launching() {}
 
     /** Returns the way to start these nodes, none of which is running. */
-    static JvmCommand prepare(Folder folder, Topology topology, Layout layout, List<Slot> local, List<Slot> starting) {
+    static JvmCommand prepare(Folder folder, Layout layout, List<Slot> local, List<Slot> starting) {
         if (Files.exists(folder.restoring())) {
             throw new InputException("the restore into " + folder.dir() + " has not finished; run it again");
         }
-        if (!folder.topology().equals(topology)) {
-            throw new InputException("another command has changed the topology of " + folder.dir() + "; try again");
+        Topology topology = layout.intendedTopology();
+        if (folder.storedMap().isEmpty()) {
+            DataPlacement.checkTerms(folder, layout, topology);
+            DataPlacement.checkMoves(folder, layout, layout.map());
         }
-        DataPlacement.check(folder, topology);
         requireOwnPorts(folder, local);
         Secrets.complete(folder);
         Privacy.enforce(folder);
-        NodeConfigs.write(folder, topology, layout, starting);
+        folder.keep(layout.map());
+        NodeConfigs.write(folder, topology, starting);
         return new JvmCommand(
                 folder, topology, new Scheduling(local.stream().map(Slot::tier).toList()));
     }
 
     /** A copy has the original's secrets, so its nodes would take any of the original's slots that are free. */
-    private static void requireOwnPorts(Folder folder, List<Slot> local) {
+    static void requireOwnPorts(Folder folder, List<Slot> local) {
         Processes processes = new Processes(folder);
         if (processes.anyRunning()) {
             return;

@@ -1,10 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.NodeConfig;
-import dev.tallowpay.node.RosterFile;
-import dev.tallowpay.rpc.Peer;
-import java.net.InetSocketAddress;
-import java.net.URI;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -17,31 +14,29 @@ final class NodeConfigs {
         return folder.run(slot.name() + ".properties");
     }
 
+    /** Whether the node was last launched to fill this very slot, and not an earlier one of its name. */
+    static boolean launchedFor(Folder folder, Slot slot) {
+        try {
+            return NodeConfig.read(file(folder, slot)).posting().isSameProcessAs(slot.posting());
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + file(folder, slot), e);
+        }
+    }
+
     /** Whether this is a node's command line: a JVM's options, a main class, and the node's file. */
     static boolean startsANode(List<String> command) {
         return command.contains("-cp") && command.getLast().matches("(?s).*/run/[a-z]+-[0-9]+\\.properties");
     }
 
-    static void write(Folder folder, Topology topology, Layout layout, Collection<Slot> slots) {
-        Path roster = folder.run("roster");
-        List<Peer> peers = layout.slots().stream()
-                .map(slot -> new Peer(
-                        slot.tier(),
-                        slot.index(),
-                        InetSocketAddress.createUnresolved(slot.host().address(), slot.linkPort())))
-                .toList();
-        folder.write(roster, RosterFile.format(peers));
+    static void write(Folder folder, Topology topology, Collection<Slot> slots) {
         for (Slot slot : slots) {
             StoreSeats.prepare(folder, slot);
             TierPlan plan = topology.tier(slot.tier());
-            URI api = slot.publicUrl();
+
             NodeConfig config = new NodeConfig(
-                    slot.tier(),
-                    slot.index(),
-                    roster,
-                    slot.adminUrl().getPort(),
+                    slot.posting(),
+                    within(folder, folder.maps().dir()),
                     topology.publicAdmin(),
-                    api == null ? 0 : api.getPort(),
                     within(folder, folder.dataDir(slot)),
                     StoreSeats.clusterId(folder),
                     within(folder, folder.linkSecret()),

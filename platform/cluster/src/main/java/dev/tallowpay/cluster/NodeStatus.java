@@ -29,6 +29,11 @@ public record NodeStatus(Slot slot, OptionalLong pid, State state, JsonNode fact
         return facts.path("role").asText().equals("refused");
     }
 
+    /** Whether this store node has handed its seat to another, in a move that has yet to be finished. */
+    boolean hasRetired() {
+        return facts.path("seat").asText().equals("retired");
+    }
+
     /** Whether this is a store replica that leads its group. */
     public boolean leader() {
         return facts.path("role").asText().equals("leader");

@@ -16,7 +16,7 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Trusts exactly one server certificate. Our tools dial each gateway by its host's address, which a certificate that
+ * Trusts one certificate, and those that it has signed. Our tools dial each gateway by its host's address, which a certificate that
  * the user brought for a public name does not mention.
  */
 final class PinnedTrust extends X509ExtendedTrustManager {
@@ -39,8 +39,12 @@ final class PinnedTrust extends X509ExtendedTrustManager {
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        if (!pinned.equals(chain[0])) {
-            throw new CertificateException("not the certificate of this cluster's gateways");
+        try {
+            if (!pinned.equals(chain[0])) {
+                chain[0].verify(pinned.getPublicKey());
+            }
+        } catch (GeneralSecurityException e) {
+            throw new CertificateException("not the certificate of this cluster's gateways", e);
         }
     }
 

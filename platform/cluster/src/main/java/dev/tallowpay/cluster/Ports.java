@@ -12,6 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Scanner;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Finds a run of free loopback ports outside the kernel's ephemeral range, where no outgoing connection can take the
@@ -38,19 +42,46 @@ final class Ports {
 
     /** Claims {@code count} ports: from {@code preferredBase} if they are free, else from a random place. */
     static Lease lease(int count, int preferredBase) {
+        return keep(run(preferredBase, count)).orElseGet(() -> leaseAvoiding(count, new TreeSet<>()));
+    }
+
+    /** Claims a run from a random place. The ports to avoid may well be free now. */
+    static Lease leaseAvoiding(int count, SortedSet<Integer> avoided) {
         List<Integer> bases = candidates(count);
         Collections.shuffle(bases);
-        if (bases.contains(preferredBase)) {
-            bases.addFirst(preferredBase);
+        return bases.stream()
+                .filter(base -> avoided.subSet(base, base + count).isEmpty())
+                .map(base -> keep(run(base, count)))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow(() -> new ClusterException(
+                        "found no " + count + " free ports in a row; stop another cluster, or set base_port"));
+    }
+
+    /** Claims these very ports, if all are free. */
+    static Optional<Lease> keep(SortedSet<Integer> ports) {
+        if (ports.first() < LOWEST) {
+            return Optional.empty();
         }
-        for (int base : bases) {
-            Optional<Lease> lease = claim(base, count);
-            if (lease.isPresent()) {
-                return lease.get();
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        Lease lease = new Lease(ports.first(), new ArrayList<>());
+        try {
+            for (int block :
+                    ports.stream().map(port -> port - port % BLOCK).distinct().toList()) {
+                lease.guards().add(new DatagramSocket(new InetSocketAddress(loopback, block)));
+                for (int port = block; port < block + BLOCK; port++) {
+                    new ServerSocket(port, 1, loopback).close();
+                }
             }
+            return Optional.of(lease);
+        } catch (IOException taken) {
+            lease.close();
+            return Optional.empty();
         }
-        throw new ClusterException(
-                "found no " + count + " free ports in a row; stop another cluster, or set base_port");
+    }
+
+    private static SortedSet<Integer> run(int base, int count) {
+        return IntStream.range(base, base + count).boxed().collect(Collectors.toCollection(TreeSet::new));
     }
 
     private static List<Integer> candidates(int count) {
@@ -67,23 +98,6 @@ final class Ports {
             return bases;
         } catch (IOException e) {
             throw new ClusterException("cannot read the range of ephemeral ports", e);
-        }
-    }
-
-    private static Optional<Lease> claim(int base, int count) {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        Lease lease = new Lease(base, new ArrayList<>());
-        try {
-            for (int port = base; port < base + Math.ceilDiv(count, BLOCK) * BLOCK; port++) {
-                if (port % BLOCK == 0) {
-                    lease.guards().add(new DatagramSocket(new InetSocketAddress(loopback, port)));
-                }
-                new ServerSocket(port, 1, loopback).close();
-            }
-            return Optional.of(lease);
-        } catch (IOException taken) {
-            lease.close();
-            return Optional.empty();
         }
     }
 }

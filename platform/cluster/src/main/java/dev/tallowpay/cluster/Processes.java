@@ -78,6 +78,17 @@ final class Processes {
         terminateEach(all());
     }
 
+    /** The nodes that have none of these slots. */
+    List<ProcessId> allBut(Collection<Slot> slots) {
+        List<ProcessId> kept = running(slots);
+        return all().stream().filter(id -> !kept.contains(id)).toList();
+    }
+
+    static void terminateAfter(List<ProcessId> targets, Duration grace) {
+        awaitExit(targets, grace);
+        terminateEach(targets);
+    }
+
     private static void terminateEach(List<ProcessId> targets) {
         targets.forEach(target -> target.handle().ifPresent(ProcessHandle::destroy));
         if (!awaitExit(targets, DRAIN_LIMIT)) {

@@ -5,7 +5,6 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ final class Readiness {
     private static final int GATEWAYS_AT_ONCE = 32;
     private static final int PAUSES_BETWEEN_COMPARISONS = 20;
     private static final int NAMES_SHOWN = 8;
-    private static final int LOG_LINES_SHOWN = 2;
 
     private final Cluster cluster;
     private final Duration limit;
@@ -140,7 +138,7 @@ final class Readiness {
 
     private List<Slot> notReady(List<Slot> slots) {
         return cluster.status(slots).stream()
-                .filter(status -> status.state() != State.READY)
+                .filter(status -> status.state() != State.READY && !status.hasRetired())
                 .map(NodeStatus::slot)
                 .toList();
     }
@@ -149,7 +147,7 @@ final class Readiness {
     private void pause(String obstacle) {
         for (Slot node : nodes) {
             if (cluster.pid(node).isEmpty()) {
-                throw new ClusterException(node.name() + " has exited. " + logTail(node));
+                throw new ClusterException(node.name() + " has exited. " + cluster.logTail(node));
             }
         }
         if (++pauses % PAUSES_BETWEEN_COMPARISONS == 0) {
@@ -157,8 +155,8 @@ final class Readiness {
         }
         problems.failIfAShardIsStuck();
         if (System.nanoTime() - deadline > 0) {
-            throw new ClusterException(
-                    "not ready after " + limit.toSeconds() + " s; " + obstacle + problems.lastSeen());
+            throw new ClusterException("not ready after " + limit.toSeconds() + " s; " + obstacle + problems.lastSeen()
+                    + "\nIf a machine is missing, 'status' names the command that goes on without it.");
         }
         LockSupport.parkNanos(POLL.toNanos());
     }
@@ -171,16 +169,6 @@ final class Readiness {
             throw new ClusterException(
                     "the hosts' folders differ; run 'down' on the wrong one, and copy the file to it:\n"
                             + String.join("\n", differences));
-        }
-    }
-
-    private String logTail(Slot slot) {
-        try {
-            List<String> lines = Files.readAllLines(cluster.logFile(slot));
-            return cluster.logFile(slot) + " ends:\n"
-                    + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
-        } catch (IOException e) {
-            return "Its log cannot be read: " + e;
         }
     }
 }

@@ -43,6 +43,8 @@ public final class Seeding implements AutoCloseable {
             Folders.sync(folder.dir());
             blueprint.putBack(folder, folder.tokenKey());
             Cluster whole = folder.initialised() ? Cluster.open(dir) : create(folder, blueprint);
+            folder.keep(whole.map().with(blueprint.slotTable()));
+            whole.reload();
             host.ifPresent(folder::setHost);
             // Hosts that were restored from different backups, or not at all, then refuse each other.
             Secrets.deriveSalt(folder, cut);

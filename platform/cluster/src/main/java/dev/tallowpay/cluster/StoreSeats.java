@@ -30,7 +30,7 @@ final class StoreSeats {
                         + " log/identity in any store node's data folder does"));
     }
 
-    /** Call before each launch. Formats a store node's folder if it has never run here, and never again. */
+    /** Call before each launch. Formats the folder of a seat's first holder if it has never run here, and never again. */
     static void prepare(Folder folder, Slot slot) {
         Path record = folder.dir().resolve("seats").resolve(slot.name());
         if (slot.tier() != Tier.STORE || Files.exists(record)) {
@@ -38,7 +38,7 @@ final class StoreSeats {
         }
         DataFolder data = new DataFolder(folder.dataDir(slot), Seat.of(clusterId(folder), slot.index()));
         // Releases before 0.4.0 kept no record, but left a log.
-        if (!data.hasData() && !Files.exists(folder.log(slot))) {
+        if (slot.posting().generation() == 0 && !data.hasData() && !Files.exists(folder.log(slot))) {
             try {
                 data.format();
             } catch (IOException e) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public record Topology(
 
     /** The slots that a cluster of this topology has. Their ports mean nothing until one is made. */
     public List<Slot> slots() {
-        return new Layout(this, basePort.orElse(0)).slots();
+        return new Layout(Planner.first(this, basePort.orElse(0)), this).slots();
     }
 
     public int shards() {
@@ -66,6 +67,27 @@ public record Topology(
                 own.add(new Host(tier.label() + "-" + index, address, Set.of(tier)));
             }
         }
-        return new Topology(name, tiers, openingCredit, own, basePort, tls, publicAdmin, gatewayCertificate);
+        return withHosts(own);
+    }
+
+    Topology withHosts(List<Host> next) {
+        return new Topology(name, tiers, openingCredit, next, basePort, tls, publicAdmin, gatewayCertificate);
+    }
+
+    /** Whether the two have the same nodes and hosts, whatever their settings. */
+    public boolean hasShapeOf(Topology other) {
+        return hosts.equals(other.hosts)
+                && Stream.of(Tier.values())
+                        .allMatch(tier -> tier(tier).nodes() == other.tier(tier).nodes()
+                                && tier(tier).spare() == other.tier(tier).spare());
+    }
+
+    /** One for each gateway, and two for each slot. */
+    int portCount() {
+        return tier(Tier.GATEWAY).slots()
+                + 2
+                        * Stream.of(Tier.values())
+                                .mapToInt(tier -> tier(tier).slots())
+                                .sum();
     }
 }

@@ -97,9 +97,9 @@ final class TopologyReader {
             throw root.required("hosts")
                     .error("hosts with addresses of their own need a base_port that all of them agree on");
         }
-        if (topology.basePort().orElse(0) + Layout.portCount(topology) > 65_536) {
+        if (topology.basePort().orElse(0) + topology.portCount() > 65_536) {
             throw root.required("base_port")
-                    .error("leaves no room for this topology's " + Layout.portCount(topology) + " ports");
+                    .error("leaves no room for this topology's " + topology.portCount() + " ports");
         }
         if (!topology.tls() && topology.gatewayCertificate() != null) {
             throw root.required("tls").error("is false, but there is a gateway_certificate");
@@ -124,7 +124,7 @@ final class TopologyReader {
             throw plan.error("needs exactly one of nodes and nodes_per_core");
         }
         if (tier == Tier.STORE && plan.has("spare")) {
-            throw plan.required("spare").error("the store has no spare slots: its groups are fixed");
+            throw plan.required("spare").error("the store has no spare slots; 'apply' adds groups");
         }
         return new TierPlan(
                 plan.optional("nodes_per_core")

@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,10 +41,11 @@ class SetupTest {
     void aFolderThatHasLostItsPortsNeverCountsThemFromZero() throws IOException {
         Path pinned = dir.resolve("pinned");
         List<Slot> slots = Cluster.init(pinned, onHost("192.0.2.1")).slots();
-        Files.writeString(pinned.resolve("run/base-port"), "");
+        Folders.delete(pinned.resolve("map"));
         assertThat(Cluster.open(pinned).slots()).isEqualTo(slots);
 
         Path free = Cluster.init(dir.resolve("free"), Topology.load("tiny")).dir();
+        Folders.delete(free.resolve("map"));
         Files.writeString(free.resolve("run/base-port"), "");
         Cluster cluster = Cluster.open(free);
         assertThatThrownBy(() -> cluster.start(cluster.slots()))
@@ -92,9 +94,12 @@ class SetupTest {
         Cluster cluster = Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4"));
         Files.createDirectory(cluster.dataDir(cluster.slot("store-0")));
 
-        assertThatThrownBy(() -> Cluster.init(dir, onHosts("b: 127.0.0.3, c: 127.0.0.4, a: 127.0.0.2")))
+        assertThatThrownBy(() -> Cluster.init(dir, onHosts("a: 127.0.0.2, d: 127.0.0.5, e: 127.0.0.6")))
                 .isInstanceOf(InputException.class)
-                .hasMessageContaining("from [a, b, c] to [b, c, a]");
+                .hasMessageContaining("from [a, b, c] to [a, d, e]");
+        assertThat(Cluster.init(dir, onHosts("b: 127.0.0.3, c: 127.0.0.4, a: 127.0.0.2"))
+                        .slots())
+                .isEqualTo(cluster.slots());
         assertThat(Cluster.init(dir, onHosts("a: 127.0.0.9, d: 127.0.0.5, c: 127.0.0.4"))
                         .slot("store-1")
                         .host()

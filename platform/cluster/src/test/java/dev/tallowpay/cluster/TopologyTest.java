@@ -64,7 +64,7 @@ class TopologyTest {
 
         assertThat(topology.tls()).isTrue();
         assertThat(topology.openingCredit()).isZero();
-        assertThat(new Layout(topology, 20_000).slots())
+        assertThat(new Layout(Planner.first(topology, 20_000), topology).slots())
                 .allMatch(slot -> slot.adminUrl().getHost().equals("127.0.0.1"));
     }
 
@@ -82,7 +82,7 @@ class TopologyTest {
     @Test
     void aGroupIsSpreadOverHostsAndZonesAndNoPortIsUsedTwice() throws IOException {
         Topology topology = load(THREE_HOSTS);
-        List<Slot> slots = new Layout(topology, 20_000).slots();
+        List<Slot> slots = new Layout(Planner.first(topology, 20_000), topology).slots();
 
         assertThat(slots.stream()
                         .filter(slot -> slot.tier() == Tier.STORE)
@@ -106,8 +106,8 @@ class TopologyTest {
                                         slot.url().getPort())
                                 : Stream.of(slot.linkPort(), slot.adminUrl().getPort())))
                 .doesNotHaveDuplicates()
-                .hasSize(Layout.portCount(topology))
-                .allMatch(port -> port >= 20_000 && port < 20_000 + Layout.portCount(topology));
+                .hasSize(topology.portCount())
+                .allMatch(port -> port >= 20_000 && port < 20_000 + topology.portCount());
     }
 
     @ParameterizedTest

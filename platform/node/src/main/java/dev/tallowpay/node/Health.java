@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /**
  * What a node says of itself. Readiness never depends on a dependency or on load: a supervisor that restarted nodes
@@ -14,10 +15,12 @@ import java.util.TreeMap;
 final class Health {
     private final Node node;
     private final Role role;
+    private final IntSupplier mapVersion;
     private final Shedding shedding;
     private boolean draining;
 
-    Health(Node node, Role role) {
+    Health(Node node, Role role, IntSupplier mapVersion) {
+        this.mapVersion = mapVersion;
         this.node = node;
         this.role = role;
         this.shedding =
@@ -52,6 +55,7 @@ final class Health {
         facts.put("pid", ProcessHandle.current().pid());
         facts.put("state", state());
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
+        facts.put("map", mapVersion.getAsInt());
         facts.put("shedding_per_s", shedding.perSecond(node.loop().nanos()));
         return facts;
     }

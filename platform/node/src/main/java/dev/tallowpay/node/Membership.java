@@ -26,7 +26,7 @@ final class Membership {
 
     Membership(NodeConfig config, Roster roster) throws IOException {
         salt = Files.readAllBytes(config.salt());
-        terms = Terms.of(config.openingCredit(), tier -> roster.tier(tier).size(), salt);
+        terms = Terms.of(config.openingCredit(), roster.slots().foundingShards(), salt);
         linkKeys = new KeyWatch(new RotatingKey(config.linkSecret()));
         tokenKeys = config.tier() == Tier.GATEWAY ? new KeyWatch(new RotatingKey(config.tokenKey())) : null;
     }

@@ -1,5 +1,7 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.node.map.MapText;
+import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.Reader;
@@ -16,16 +18,12 @@ import org.jspecify.annotations.Nullable;
  * All that one node starts from. The cluster tool writes it from the topology; people do not edit it.
  *
  * @param publicAdmin whether the admin port listens on the node's own address in place of loopback
- * @param httpPort where a gateway serves the API
  * @param dataDir where a store node keeps its data
  */
 public record NodeConfig(
-        Tier tier,
-        int index,
-        Path roster,
-        int adminPort,
+        Posting posting,
+        Path maps,
         boolean publicAdmin,
-        int httpPort,
         Path dataDir,
         long clusterId,
         Path linkSecret,
@@ -40,17 +38,18 @@ public record NodeConfig(
     public record Tls(Path authority, KeyFiles link, KeyFiles gateway) {}
 
     public String name() {
-        return tier.label() + "-" + index;
+        return posting.name();
+    }
+
+    public Tier tier() {
+        return posting.tier();
     }
 
     public String format() {
         Properties keys = new Properties();
-        keys.setProperty("tier", tier.name());
-        keys.setProperty("index", Integer.toString(index));
-        keys.setProperty("roster", roster.toString());
-        keys.setProperty("admin.port", Integer.toString(adminPort));
+        keys.setProperty("node", MapText.format(posting));
+        keys.setProperty("maps", maps.toString());
         keys.setProperty("admin.public", Boolean.toString(publicAdmin));
-        keys.setProperty("http.port", Integer.toString(httpPort));
         keys.setProperty("data", dataDir.toString());
         keys.setProperty("cluster.id", Long.toString(clusterId));
         keys.setProperty("link.secret", linkSecret.toString());
@@ -76,18 +75,15 @@ public record NodeConfig(
         return text.toString();
     }
 
-    static NodeConfig read(Path file) throws IOException {
+    public static NodeConfig read(Path file) throws IOException {
         Properties keys = new Properties();
         try (Reader text = Files.newBufferedReader(file)) {
             keys.load(text);
         }
         return new NodeConfig(
-                Tier.valueOf(get(keys, "tier")),
-                Integer.parseInt(get(keys, "index")),
-                Path.of(get(keys, "roster")),
-                Integer.parseInt(get(keys, "admin.port")),
+                MapText.posting(get(keys, "node")),
+                Path.of(get(keys, "maps")),
                 Boolean.parseBoolean(get(keys, "admin.public")),
-                Integer.parseInt(get(keys, "http.port")),
                 Path.of(get(keys, "data")),
                 Long.parseLong(get(keys, "cluster.id")),
                 Path.of(get(keys, "link.secret")),

@@ -8,6 +8,8 @@ import dev.tallowpay.gateway.admission.RateFile;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
+import dev.tallowpay.node.map.MapFolder;
+import dev.tallowpay.node.map.MapFollower;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
@@ -50,8 +52,9 @@ final class RunningNode {
 
     static RunningNode start(NodeConfig config, Assembly assembly) throws IOException {
         Autogroup.matchNiceness();
-        Roster roster = RosterFile.read(config.roster());
-        Peer self = roster.tier(config.tier()).get(config.index());
+        MapFollower map = new MapFollower(new MapFolder(config.maps()), config.posting());
+        Roster roster = map.firstRoster();
+        Peer self = map.self();
         Membership membership = new Membership(config, roster);
         NodeConfig.Tls tls = config.tls();
         SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
@@ -68,6 +71,8 @@ final class RunningNode {
                 config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
         membership.followRotations(rpc);
+        // The exit drains the node, as a signal does.
+        map.follow(rpc, () -> System.exit(0));
         if (config.tier() == Tier.GATEWAY) {
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
@@ -76,15 +81,19 @@ final class RunningNode {
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
                 .join();
-        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role), rpc.loop())
+        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map::versionInUse), rpc.loop())
                 .join();
         rpc.onCommand(words -> switch (words.getFirst()) {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
+            case "map" -> map.answer(rpc, words.subList(1, words.size()));
             case "membership" -> CompletableFuture.completedFuture(JsonLine.of(membership.describe()));
             default -> role.console().answer(words);
         });
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
-        AdminPort.open(rpc, health, new InetSocketAddress(admin, config.adminPort()));
+        AdminPort.open(
+                rpc,
+                health,
+                new InetSocketAddress(admin, config.posting().ports().admin()));
         BackgroundThreads.confine(config.tier());
         LOG.log(Level.INFO, "started as pid " + ProcessHandle.current().pid());
         return new RunningNode(rpc, role, health, calls);
@@ -97,7 +106,9 @@ final class RunningNode {
         return switch (config.tier()) {
             case GATEWAY -> {
                 GatewaySettings settings = new GatewaySettings(
-                        new InetSocketAddress(self.address().getAddress(), config.httpPort()),
+                        new InetSocketAddress(
+                                self.address().getAddress(),
+                                config.posting().ports().http()),
                         new TokenKeys(membership.tokenKeys(), membership.salt()),
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));

@@ -1,23 +1,19 @@
 package dev.tallowpay.node;
 
 import dev.tallowpay.files.RotatingKey;
-import dev.tallowpay.rpc.Tier;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
 
 /** The settings on which all nodes must agree, or an answer would depend on which of them gave it. */
 public final class Terms {
     private Terms() {}
 
     /** By the names under which an operator finds them. */
-    public static SortedMap<String, String> of(long openingCredit, ToIntFunction<Tier> slots, byte[] salt) {
+    public static SortedMap<String, String> of(long openingCredit, int foundingShards, byte[] salt) {
         SortedMap<String, String> terms = new TreeMap<>();
         terms.put("opening_credit", Long.toString(openingCredit));
         terms.put("salt.key", RotatingKey.fingerprint(salt));
-        for (Tier tier : Tier.values()) {
-            terms.put(tier.label() + " slots", Integer.toString(slots.applyAsInt(tier)));
-        }
+        terms.put("store groups at first", Integer.toString(foundingShards));
         return terms;
     }
 }

@@ -39,6 +39,10 @@ public final class MapExchange {
         }
     }
 
+    public long version() {
+        return held.version();
+    }
+
     public byte[] text() {
         return held.text();
     }

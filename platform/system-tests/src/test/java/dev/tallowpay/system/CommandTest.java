@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Topology;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ abstract class CommandTest {
     @AfterEach
     void killAll() throws IOException {
         try (Stream<Path> folders = Files.list(dir)) {
-            folders.filter(Cluster::exists).map(Cluster::open).forEach(cluster -> cluster.kill(cluster.slots()));
+            folders.filter(Cluster::exists).map(Cluster::open).forEach(cluster -> cluster.kill(cluster.localSlots()));
         }
     }
 
@@ -74,5 +75,21 @@ abstract class CommandTest {
 
     static String mode(Path file) throws IOException {
         return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    }
+
+    static ProcessHandle process(Cluster cluster, String node) {
+        return ProcessHandle.of(cluster.pid(cluster.slot(node)).orElseThrow()).orElseThrow();
+    }
+
+    /** Runs the command until it prints a line with these words, and then gives it SIGKILL. */
+    static void killOnceItSays(String words, Object... arguments) throws IOException {
+        Process command = Shell.tallowpayInBackground(arguments);
+        try (BufferedReader out = command.inputReader()) {
+            assertThat(out.lines().anyMatch(line -> line.contains(words)))
+                    .as("it said '%s'", words)
+                    .isTrue();
+        } finally {
+            command.destroyForcibly().onExit().join();
+        }
     }
 }

@@ -31,6 +31,15 @@ public final class Shell {
                 .toArray());
     }
 
+    /** Its errors are part of its output. */
+    static Process tallowpayInBackground(Object... arguments) throws IOException {
+        return new ProcessBuilder(Stream.concat(Stream.of(ROOT.resolve("tallowpay")), Stream.of(arguments))
+                        .map(String::valueOf)
+                        .toList())
+                .redirectErrorStream(true)
+                .start();
+    }
+
     public static Result run(Object... command) {
         List<String> words = Stream.of(command).map(String::valueOf).toList();
         try {

@@ -113,7 +113,8 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         api.close();
-        cluster.kill(cluster.slots());
+        cluster.reload();
+        cluster.kill(cluster.localSlots());
         Runtime.getRuntime().removeShutdownHook(onInterrupt);
     }
 }

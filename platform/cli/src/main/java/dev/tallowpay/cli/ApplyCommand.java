@@ -1,0 +1,43 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.change.Reshaping;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "apply",
+        description = "Changes a running cluster's nodes, hosts and store groups. Safe to interrupt and repeat.")
+final class ApplyCommand implements Runnable {
+    @Mixin
+    private ClusterDir dir = new ClusterDir();
+
+    @Option(
+            names = "--topology",
+            paramLabel = "T",
+            description = "A YAML file, or the name of a shipped topology. Default: the folder's topology.yaml.")
+    private Optional<String> topologyName = Optional.empty();
+
+    @Option(
+            names = "--host",
+            paramLabel = "H",
+            description =
+                    "The host that this machine is, if it has not started nodes before. Run it on all hosts at once.")
+    private Optional<String> host = Optional.empty();
+
+    @Override
+    public void run() {
+        Cluster whole = dir.open();
+        Cluster cluster = host.map(whole::asHost).orElse(whole);
+        new Directory(cluster).refresh();
+        Topology topology = dir.topology(topologyName);
+        var progress = new Progress();
+        new Reshaping(cluster, topology, progress).run();
+        progress.accept("The cluster has topology %s. All nodes are listed in %s"
+                .formatted(topology.name(), cluster.dir().resolve("cluster.json")));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tallowpay.cli;
+
+import dev.tallowpay.cluster.change.Replacement;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "replace", description = "Declares a store replica lost, fences it, and rebuilds its seat.")
+final class ReplaceCommand implements Runnable {
+    @Mixin
+    private ClusterDir dir = new ClusterDir();
+
+    @Parameters(arity = "1..*", paramLabel = "NODE", description = "A name such as store-2; at most one of each group.")
+    private List<String> nodes = List.of();
+
+    @Option(names = "--host", paramLabel = "H", description = "Where to rebuild it. Default: on the host that had it.")
+    private Optional<String> host = Optional.empty();
+
+    @Override
+    public void run() {
+        new Replacement(dir.open(), new Progress()).run(nodes, host);
+    }
+}

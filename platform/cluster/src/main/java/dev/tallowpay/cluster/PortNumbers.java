@@ -1,0 +1,71 @@
+package dev.tallowpay.cluster;
+
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.rpc.Tier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Gives nodes their ports from one run: first the gateways' HTTP ports, then a link and an admin port for each node. */
+final class PortNumbers {
+    private PortNumbers() {}
+
+    static List<Posting> all(List<Posting> nodes, int basePort) {
+        return missing(
+                nodes.stream()
+                        .map(node -> node.withPorts(new Posting.Ports(0, 0, 0)))
+                        .toList(),
+                _ -> basePort);
+    }
+
+    /** Fills in the ports that are 0. */
+    static List<Posting> missing(List<Posting> nodes, IntUnaryOperator freePorts) {
+        int http = (int) nodes.stream().filter(PortNumbers::lacksHttp).count();
+        int count = (int) nodes.stream()
+                .flatMapToInt(PortNumbers::of)
+                .filter(port -> port == 0)
+                .count();
+        if (count == 0) {
+            return nodes;
+        }
+        int nextHttp = freePorts.applyAsInt(count);
+        int next = nextHttp + http;
+        List<Posting> numbered = new ArrayList<>();
+        for (Posting node : nodes) {
+            Posting.Ports ports = node.ports();
+            numbered.add(node.withPorts(new Posting.Ports(
+                    ports.link() == 0 ? next++ : ports.link(),
+                    ports.admin() == 0 ? next++ : ports.admin(),
+                    lacksHttp(node) ? nextHttp++ : ports.http())));
+        }
+        return numbered;
+    }
+
+    static SortedSet<Integer> used(ClusterMap map) {
+        return map.postings().stream()
+                .flatMapToInt(PortNumbers::of)
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The first gateway's HTTP port, which no later change takes from it. */
+    static int base(ClusterMap map) {
+        return map.postings().getFirst().ports().http();
+    }
+
+    static IntStream of(Posting node) {
+        Posting.Ports ports = node.ports();
+        return node.tier() == Tier.GATEWAY
+                ? IntStream.of(ports.link(), ports.admin(), ports.http())
+                : IntStream.of(ports.link(), ports.admin());
+    }
+
+    private static boolean lacksHttp(Posting node) {
+        return node.tier() == Tier.GATEWAY && node.ports().http() == 0;
+    }
+}

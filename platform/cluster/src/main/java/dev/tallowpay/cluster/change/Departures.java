@@ -1,0 +1,35 @@
+package dev.tallowpay.cluster.change;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.rpc.Tier;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Sees off this machine's nodes that the map has dropped. */
+final class Departures {
+    /** They leave by themselves, once their callers have had time to hear. */
+    private static final Duration GRACE = Duration.ofSeconds(3);
+
+    private final Cluster cluster;
+    private final Consumer<String> progress;
+
+    Departures(Cluster cluster, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.progress = progress;
+    }
+
+    void await() {
+        cluster.stopStrays(GRACE);
+        List<String> stores = cluster.localSlots().stream().map(Slot::name).toList();
+        List<String> left = cluster.slots(Tier.STORE).stream()
+                .filter(slot -> !stores.contains(slot.name()) && Files.exists(cluster.dataDir(slot)))
+                .map(Slot::name)
+                .toList();
+        if (!left.isEmpty()) {
+            progress.accept("These data folders are no longer used, and can be deleted: " + String.join(" ", left));
+        }
+    }
+}

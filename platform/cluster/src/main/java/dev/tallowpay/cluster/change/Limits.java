@@ -1,0 +1,68 @@
+package dev.tallowpay.cluster.change;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Tier;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+
+/** What a running cluster cannot change to. It is refused before anything has changed. */
+final class Limits {
+    private Limits() {}
+
+    static void check(Cluster cluster, Topology next) {
+        Topology current = cluster.topology();
+        if (next.shards() < current.shards()) {
+            throw new InputException(
+                    "the store has %d groups, and groups can only be added; keep at least %d store nodes"
+                            .formatted(
+                                    current.shards(), current.tier(Tier.STORE).nodes()));
+        }
+        if (next.openingCredit() != current.openingCredit()) {
+            throw new InputException(
+                    "the cluster has opening_credit %d; another would change every balance that has not moved yet"
+                            .formatted(current.openingCredit()));
+        }
+        requireSame("tls", current.tls(), next.tls());
+        requireSame("public_admin", current.publicAdmin(), next.publicAdmin());
+        requireSame(
+                "being on loopback",
+                current.hosts().getFirst().isLoopback(),
+                next.hosts().getFirst().isLoopback());
+        int basePort = cluster.slots(Tier.GATEWAY).getFirst().url().getPort();
+        requireSame("base_port", basePort, next.basePort().orElse(basePort));
+        for (Host host : next.hosts()) {
+            if (new InetSocketAddress(host.address(), 0).isUnresolved()) {
+                throw new InputException("host %s: %s cannot be resolved".formatted(host.name(), host.address()));
+            }
+        }
+        Optional<String> stranger = cluster.host()
+                .filter(name -> next.hosts().stream().map(Host::name).noneMatch(name::equals));
+        if (stranger.isPresent() && !cluster.hasBeenHost(stranger.get())) {
+            throw new InputException("no host '" + stranger.get() + "' in the topology");
+        }
+    }
+
+    /** A holder that has begun to take a seat may vote already, so a plan cannot simply forget it. */
+    static void checkSeats(ClusterMap map, ClusterMap planned) {
+        for (Posting node : map.arrivals()) {
+            if (node.stage() == Stage.INCOMING && !planned.postings().contains(node)) {
+                throw new InputException(
+                        "%s is on its way to host %s; finish that with the earlier topology first, or give it up with 'replace %s'"
+                                .formatted(node.name(), node.host(), node.name()));
+            }
+        }
+    }
+
+    private static void requireSame(String setting, Object current, Object next) {
+        if (!current.equals(next)) {
+            throw new InputException("%s cannot change from %s to %s while the cluster runs; that takes 'down' and 'up'"
+                    .formatted(setting, current, next));
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package dev.tallowpay.cluster.change;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.Consoles;
+import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.FreePorts;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Planner;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Machine;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.rpc.ConsoleClient;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Declares store replicas lost, and gives each seat to a new holder. The word goes straight to the group's other
+ * replicas, because after a cold start it is what they are waiting for.
+ */
+public final class Replacement {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Cluster cluster;
+    private final Consumer<String> progress;
+    private final Directory directory;
+    private final Consoles consoles;
+
+    public Replacement(Cluster cluster, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.progress = progress;
+        this.directory = new Directory(cluster);
+        this.consoles = new Consoles(cluster);
+    }
+
+    /**
+     * Returns when the groups serve, and those of the new holders that are this machine's have their seats.
+     *
+     * @param host where to rebuild; by default where each was
+     */
+    public void run(List<String> names, Optional<String> host) {
+        cluster.requireOriginal();
+        if (!directory.find()) {
+            throw new InputException(
+                    "no node of " + cluster.dir() + " answers; run 'up' on the hosts that are left, and then this");
+        }
+        List<Posting> lost = names.stream().distinct().map(this::replica).toList();
+        Optional<Machine> machine = host.map(this::machine);
+        requireSurvivors(lost);
+        try (FreePorts ports = new FreePorts(cluster.topology())) {
+            directory.change(map -> Planner.reseat(map, seats(map, lost, machine), ports.beside(map)));
+            List<Posting> holders = lost.stream()
+                    .map(old -> cluster.map().inForce(old).orElseThrow())
+                    .toList();
+            directory.tell(cluster.slots(Tier.STORE));
+            cluster.kill(
+                    lost.stream().map(cluster::slot).filter(cluster::isLocal).toList());
+            rebuild(holders);
+            holders.forEach(this::report);
+        }
+        new Departures(cluster, progress).await();
+    }
+
+    private Posting replica(String name) {
+        Slot slot = cluster.slot(name);
+        if (slot.tier() != Tier.STORE) {
+            throw new InputException(name + " holds no data; 'start' it, or move it with 'apply'");
+        }
+        return cluster.map()
+                .inForce(slot.posting())
+                .orElseThrow(() -> new InputException(name + " has no seat yet; run 'apply' again"));
+    }
+
+    private Machine machine(String name) {
+        List<Machine> machines = cluster.map().machines().stream()
+                .filter(machine -> machine.tiers().contains(Tier.STORE))
+                .toList();
+        return machines.stream()
+                .filter(machine -> machine.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new InputException(
+                        "no host '%s' takes the store tier; %s do. For a new host, run this without --host and then 'apply' a topology that has it"
+                                .formatted(
+                                        name,
+                                        Patience.brief(machines.stream()
+                                                .map(Machine::name)
+                                                .toList()))));
+    }
+
+    private static Map<Posting, Machine> seats(ClusterMap map, List<Posting> lost, Optional<Machine> machine) {
+        return lost.stream()
+                .map(old -> map.inForce(old).orElseThrow())
+                .collect(Collectors.toMap(
+                        old -> old, old -> machine.orElse(new Machine(old.host(), old.address(), Set.of()))));
+    }
+
+    /** A replica is never declared lost unless what it holds is known to be elsewhere, or it is gone anyway. */
+    private void requireSurvivors(List<Posting> lost) {
+        Census census = Census.ofStores(cluster);
+        for (Posting node : lost) {
+            List<Posting> others = cluster.map().inForce(Tier.STORE).stream()
+                    .filter(other -> other.group() == node.group() && !other.equals(node))
+                    .toList();
+            if (others.stream().anyMatch(lost::contains)) {
+                throw new InputException(
+                        "two replicas of store group " + node.group() + " are its majority; replace one at a time");
+            }
+            if (others.stream().noneMatch(census::answers)) {
+                throw new InputException("neither of %s answers, so %s has nothing to be rebuilt from; start them first"
+                        .formatted(Patience.names(others), node.name()));
+            }
+            if (census.answers(node) && !others.stream().allMatch(census::ready)) {
+                throw new InputException("%s is running, and its group needs it until %s are both ready"
+                        .formatted(node.name(), Patience.names(others)));
+            }
+        }
+    }
+
+    private void rebuild(List<Posting> holders) {
+        Starter starter = new Starter(cluster, progress);
+        Patience patience = new Patience(progress);
+        while (true) {
+            if (!cluster.map().postings().containsAll(holders)) {
+                throw new ClusterException("another command has changed these seats meanwhile; see 'status'");
+            }
+            starter.start(holders);
+            holders.forEach(this::declare);
+            Census census = new Census(
+                    cluster, consoles, holders.stream().flatMap(this::group).toList());
+            List<String> obstacles = holders.stream()
+                    .flatMap(holder -> obstacle(holder, census).stream())
+                    .toList();
+            if (obstacles.isEmpty()) {
+                return;
+            }
+            if (census.copying()) {
+                patience.renew();
+            }
+            patience.waitFor(obstacles, () -> "See 'status' for the other replicas.");
+        }
+    }
+
+    private Optional<String> obstacle(Posting holder, Census census) {
+        if (!census.hasLeader(holder.group())) {
+            return Optional.of("a leader of store group " + holder.group());
+        }
+        return cluster.isLocal(holder.host()) && !census.ready(holder)
+                ? Optional.of(census.describe(holder))
+                : Optional.empty();
+    }
+
+    /** Replicas keep this in memory only, so it is said again until it has had its effect. */
+    private void declare(Posting holder) {
+        String seat = Integer.toString(holder.index() % Roster.REPLICAS);
+        Consoles.each(group(holder).toList(), replica -> {
+            try (ConsoleClient console = consoles.connect(cluster.slot(replica), PATIENCE)) {
+                console.ask("replace", seat, Integer.toString(holder.generation()));
+                return true;
+            } catch (IOException notYet) {
+                return false;
+            }
+        });
+    }
+
+    private void report(Posting holder) {
+        progress.accept(
+                cluster.isLocal(holder.host())
+                        ? "%s has been rebuilt on %s".formatted(holder.name(), holder.host())
+                        : "Store group %d serves without %s. It is rebuilt when it next starts on %s"
+                                .formatted(holder.group(), holder.name(), holder.host()));
+        long hosts = group(holder).map(Posting::host).distinct().count();
+        if (hosts == 2) {
+            progress.accept("One host now has the majority of store group %d; 'apply' spreads it again"
+                    .formatted(holder.group()));
+        }
+    }
+
+    private Stream<Posting> group(Posting member) {
+        return cluster.map().inForce(Tier.STORE).stream().filter(node -> node.group() == member.group());
+    }
+}

@@ -1,0 +1,172 @@
+package dev.tallowpay.cluster.change;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Consoles;
+import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Tier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One host's part in bringing a map's arrivals into force. Nothing is called before it is ready, and nothing is taken away
+ * before all that replaces it has come.
+ */
+final class Steps {
+    /** Each costs its group's leader a copy of the data, and this machine the disk's attention. */
+    private static final int SEATS_MOVING_HERE = 2;
+
+    private final Cluster cluster;
+    private final Directory directory;
+    private final Consumer<ClusterMap> planCheck;
+    private final Consumer<String> progress;
+    private final Consoles consoles;
+    private final Starter starter;
+    private final Patience patience;
+
+    /** Nodes in force that this command has started, and must see ready. */
+    private final List<Posting> restarted = new ArrayList<>();
+
+    Steps(Cluster cluster, Directory directory, Consumer<ClusterMap> planCheck, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.directory = directory;
+        this.planCheck = planCheck;
+        this.progress = progress;
+        consoles = new Consoles(cluster);
+        starter = new Starter(cluster, progress);
+        patience = new Patience(progress);
+    }
+
+    void run() {
+        cluster.localSlots().stream()
+                .filter(slot -> slot.posting().stage() == Stage.LISTED && !slot.spare() && !cluster.runs(slot))
+                .map(Slot::posting)
+                .forEach(restarted::add);
+        for (ClusterMap map = cluster.map();
+                !restarted.isEmpty() || !map.arrivals().isEmpty() || hasLeavers(map);
+                map = cluster.map()) {
+            planCheck.accept(map);
+            List<Posting> awaited = Stream.concat(restarted.stream(), map.arrivals().stream())
+                    .filter(node -> !node.spare())
+                    .toList();
+            starter.start(awaited);
+            Census census = new Census(cluster, consoles, awaited);
+            restarted.removeIf(census::ready);
+            restarted.retainAll(map.postings());
+            if (!(list(map, census) || dropLeavers(map) || beginMove(map) || awaited.isEmpty())) {
+                waitFor(awaited, census);
+                directory.refresh();
+            }
+        }
+    }
+
+    private boolean list(ClusterMap map, Census census) {
+        Predicate<Posting> ready = node -> node.spare() || census.ready(node);
+        List<Posting> due = new ArrayList<>();
+        for (boolean stores : List.of(false, true)) {
+            // Together, so that indexes have no gaps and callers divide the tiers anew only once.
+            List<Posting> added = map.arrivals().stream()
+                    .filter(node -> map.inForce(node).isEmpty() && (node.tier() == Tier.STORE) == stores)
+                    .toList();
+            if (added.stream().allMatch(ready)) {
+                due.addAll(added);
+            }
+        }
+        map.arrivals().stream()
+                .filter(node -> map.inForce(node).isPresent())
+                .filter(ready)
+                .forEach(due::add);
+        if (due.isEmpty()) {
+            return false;
+        }
+        directory.change(newest -> newest.listing(due));
+        progress.accept("In service: " + Patience.names(due));
+        return true;
+    }
+
+    private boolean dropLeavers(ClusterMap map) {
+        if (!hasLeavers(map) || map.arrivals().stream().anyMatch(node -> node.tier() != Tier.STORE)) {
+            return false;
+        }
+        directory.change(newest -> newest.equals(map) ? map.withoutLeavers() : newest);
+        return true;
+    }
+
+    /** Only the host that a node moves to begins the move, so no group waits for a host whose command is not running. */
+    private boolean beginMove(ClusterMap map) {
+        List<Posting> moves = map.arrivals().stream()
+                .filter(node ->
+                        cluster.isLocal(node.host()) && map.inForce(node).isPresent())
+                .toList();
+        long incoming =
+                moves.stream().filter(node -> node.stage() == Stage.INCOMING).count();
+        for (Posting node : moves) {
+            Posting old = map.inForce(node).orElseThrow();
+            boolean store = node.tier() == Tier.STORE;
+            if (store && (incoming >= SEATS_MOVING_HERE || isChanging(map, node.group()))) {
+                continue;
+            }
+            if (cluster.isLocal(old.host())) {
+                if (restarted.isEmpty() && (!store || othersAreReady(map, old))) {
+                    restartElsewhere(old, node);
+                    return true;
+                }
+            } else if (store) {
+                progress.accept("Moving %s from %s to %s".formatted(node.name(), old.host(), node.host()));
+                directory.change(newest -> isChanging(newest, node.group())
+                        ? newest
+                        : newest.changing(node, node.withStage(Stage.INCOMING)));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Within one folder a node has one process and one data folder, so its move is a restart at another address. */
+    private void restartElsewhere(Posting old, Posting node) {
+        progress.accept("Restarting %s at %s".formatted(node.name(), node.address()));
+        Posting same = node.withGeneration(old.generation());
+        cluster.stop(List.of(cluster.slot(old)));
+        directory.change(newest ->
+                newest.with(newest.changing(node, same).listing(List.of(same)).postings()));
+        restarted.add(same.withStage(Stage.LISTED));
+    }
+
+    private boolean othersAreReady(ClusterMap map, Posting replica) {
+        List<Posting> others = map.inForce(Tier.STORE).stream()
+                .filter(node -> node.group() == replica.group() && !node.equals(replica))
+                .toList();
+        return others.stream().allMatch(new Census(cluster, consoles, others)::ready);
+    }
+
+    private void waitFor(List<Posting> awaited, Census census) {
+        List<String> obstacles = awaited.stream()
+                .filter(node -> !census.ready(node))
+                .map(census::describe)
+                .toList();
+        if (census.copying()) {
+            patience.renew();
+        }
+        if (!obstacles.isEmpty()) {
+            patience.waitFor(
+                    obstacles,
+                    () -> Census.ofStores(cluster)
+                            .remedy(cluster.dir())
+                            .orElse("Run 'apply' on every host; it goes on from here."));
+        }
+    }
+
+    private static boolean isChanging(ClusterMap map, int group) {
+        return map.arrivals().stream().anyMatch(node -> node.stage() == Stage.INCOMING && node.group() == group);
+    }
+
+    private static boolean hasLeavers(ClusterMap map) {
+        return map.postings().stream().anyMatch(node -> node.stage() == Stage.LEAVING);
+    }
+}

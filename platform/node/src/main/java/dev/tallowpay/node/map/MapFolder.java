@@ -1,0 +1,89 @@
+package dev.tallowpay.node.map;
+
+import dev.tallowpay.files.Folders;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The newest map that a machine has heard of. All its nodes and commands write here, and a lock would let a frozen one
+ * stop the rest. So each map has a file named by its stamp, and the highest counts.
+ */
+public record MapFolder(Path dir) {
+    private static final Pattern NAME = Pattern.compile("\\p{XDigit}{16}");
+
+    public Optional<ClusterMap> read() throws IOException {
+        while (true) {
+            List<Long> stamps = stamps();
+            if (stamps.isEmpty()) {
+                return Optional.empty();
+            }
+            Path file = file(stamps.getLast());
+            try {
+                ClusterMap map = MapText.parse(Files.readString(file));
+                if (map.stamp() != stamps.getLast()) {
+                    throw new IllegalArgumentException("its checksum does not match");
+                }
+                return Optional.of(map);
+            } catch (NoSuchFileException superseded) {
+                // Its successor is there already.
+            } catch (IllegalArgumentException | CharacterCodingException e) {
+                throw new IOException(file + " is damaged; copy " + dir + " from another host: " + e.getMessage(), e);
+            }
+        }
+    }
+
+    /** Keeps the map, unless there is a newer one. */
+    public void offer(ClusterMap map) throws IOException {
+        long stamp = map.stamp();
+        List<Long> stamps = stamps();
+        if (stamps.isEmpty() || stamps.getLast() < stamp) {
+            replace(stamps, map);
+        }
+    }
+
+    /** Keeps the map in place of any other of its version, too. */
+    public void prefer(ClusterMap map) throws IOException {
+        long stamp = map.stamp();
+        List<Long> stamps = stamps();
+        if (stamps.isEmpty() || (stamps.getLast() != stamp && stamps.getLast() >> Integer.SIZE <= map.version())) {
+            replace(stamps.stream().filter(other -> other != stamp).toList(), map);
+        }
+    }
+
+    private void replace(List<Long> old, ClusterMap map) throws IOException {
+        Folders.create(dir);
+        Path draft = Files.writeString(Files.createTempFile(dir, ".", ".draft"), MapText.format(map));
+        Folders.sync(draft);
+        Files.move(draft, file(map.stamp()), StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(dir);
+        for (long stamp : old) {
+            Files.deleteIfExists(file(stamp));
+        }
+    }
+
+    private List<Long> stamps() throws IOException {
+        if (!Files.isDirectory(dir)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.map(file -> String.valueOf(file.getFileName()))
+                    .filter(NAME.asMatchPredicate())
+                    .map(HexFormat::fromHexDigitsToLong)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private Path file(long stamp) {
+        return dir.resolve(HexFormat.of().toHexDigits(stamp));
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tallowpay.node.map;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.RpcNode;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.net.UnknownHostException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps a node on the newest map that it hears of: from its folder at the start, and then from peers and commands. */
+public final class MapFollower {
+    private static final Logger LOG = System.getLogger(MapFollower.class.getName());
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    /** A node that has lost its place serves this much longer, while its callers hear of that and open other links. */
+    private static final Duration NOTICE = Duration.ofSeconds(2);
+
+    private final MapFolder folder;
+    private final MapView view;
+    private final ClusterMap first;
+    private final Roster firstRoster;
+    private final Peer self;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("map").daemon().factory());
+    private volatile int versionInUse;
+    private volatile byte[] newest = {};
+
+    public MapFollower(MapFolder folder, Posting own) throws IOException {
+        this.folder = folder;
+        view = new MapView(own);
+        first = folder.read()
+                .orElseThrow(() -> new NoSuchFileException(folder.dir().toString()));
+        firstRoster = view.rosterOf(first)
+                .orElseThrow(() -> new IOException("the cluster's map has no " + own.name() + " here any more"));
+        self = view.peer(own);
+        versionInUse = first.version();
+    }
+
+    public Peer self() {
+        return self;
+    }
+
+    public Roster firstRoster() {
+        return firstRoster;
+    }
+
+    public int versionInUse() {
+        return versionInUse;
+    }
+
+    /** Runs the dismissal, on a thread that may block, once the map has no place for this process */
+    public void follow(RpcNode rpc, Runnable dismissal) {
+        long stamp = first.stamp();
+        byte[] text = MapText.format(first).getBytes(UTF_8);
+        rpc.loop().execute(() -> {
+            rpc.maps().onNewer(next -> {
+                newest = next;
+                thread.execute(() -> adopt(next, rpc, dismissal));
+            });
+            rpc.maps().offer(stamp, text);
+        });
+    }
+
+    /**
+     * The console's command. With no more words it asks for the map. Otherwise they are the lines of one, which is taken
+     * only if its version is higher, so that of two commands which changed the same version one finds out and tries again.
+     */
+    public CompletableFuture<byte[]> answer(RpcNode rpc, List<String> lines) {
+        if (lines.isEmpty()) {
+            return CompletableFuture.completedFuture(rpc.maps().text());
+        }
+        return CompletableFuture.supplyAsync(() -> Offer.of(String.join("\n", lines)), thread)
+                .thenApplyAsync(
+                        offer -> {
+                            if (offer.version > rpc.maps().version() >> Integer.SIZE) {
+                                rpc.maps().offer(offer.stamp, offer.text.getBytes(UTF_8));
+                            }
+                            return rpc.maps().text();
+                        },
+                        rpc.loop());
+    }
+
+    private record Offer(int version, long stamp, String text) {
+        static Offer of(String text) {
+            ClusterMap map = MapText.parse(text);
+            return new Offer(map.version(), map.stamp(), MapText.format(map));
+        }
+    }
+
+    private void adopt(byte[] text, RpcNode rpc, Runnable dismissal) {
+        if (!Arrays.equals(text, newest)) {
+            return;
+        }
+        ClusterMap map = MapText.parse(new String(text, UTF_8));
+        try {
+            view.rosterOf(map)
+                    .ifPresentOrElse(
+                            roster -> rpc.loop().execute(() -> {
+                                rpc.follow(roster);
+                                versionInUse = map.version();
+                            }),
+                            () -> after(NOTICE, () -> leaveUnlessListedAgain(dismissal)));
+        } catch (UnknownHostException e) {
+            LOG.log(Level.WARNING, "cannot use map {0} yet: {1}", map.version(), e);
+            after(RETRY, () -> adopt(text, rpc, dismissal));
+        }
+        try {
+            folder.offer(map);
+        } catch (IOException e) {
+            LOG.log(
+                    Level.WARNING,
+                    "cannot keep map {0}, which will be fetched again after a restart: {1}",
+                    map.version(),
+                    e);
+        }
+    }
+
+    private void leaveUnlessListedAgain(Runnable dismissal) {
+        if (!view.hasPlaceIn(MapText.parse(new String(newest, UTF_8)))) {
+            LOG.log(Level.INFO, "the cluster's map has no place for this node any more");
+            dismissal.run();
+        }
+    }
+
+    private void after(Duration delay, Runnable task) {
+        var _ = thread.schedule(task, delay.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

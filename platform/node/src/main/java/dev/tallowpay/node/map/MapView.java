@@ -1,0 +1,73 @@
+package dev.tallowpay.node.map;
+
+import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Holder;
+import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.rpc.Tier;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Turns maps into the rosters of one process. It may wait for DNS, so it is not for the loop. */
+final class MapView {
+    private final Posting self;
+    private final Map<String, InetAddress> resolved = new HashMap<>();
+
+    MapView(Posting self) {
+        this.self = self;
+    }
+
+    boolean hasPlaceIn(ClusterMap map) {
+        return map.postings().stream().anyMatch(self::isSameProcessAs);
+    }
+
+    /** Empty if the map has no place for this process. */
+    Optional<Roster> rosterOf(ClusterMap map) throws UnknownHostException {
+        Optional<Posting> own =
+                map.postings().stream().filter(self::isSameProcessAs).findAny();
+        if (own.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Posting> nodes = own.get().stage() == Stage.PLANNED ? asIfListed(map, own.get()) : map.inForce();
+        List<Peer> peers = new ArrayList<>();
+        for (Posting node : nodes) {
+            peers.add(peer(node));
+        }
+        List<Holder> later = new ArrayList<>();
+        for (Posting node : map.postings()) {
+            if (node.generation() > 0 && node.stage() != Stage.PLANNED) {
+                later.add(new Holder(peer(node), node.generation()));
+            }
+        }
+        return Optional.of(new Roster(peers, map.slots(), later));
+    }
+
+    /** A name is resolved once, so that a peer stays the same from one roster to the next. */
+    Peer peer(Posting node) throws UnknownHostException {
+        InetAddress address = resolved.get(node.address());
+        if (address == null) {
+            address = InetAddress.getByName(node.address());
+            resolved.put(node.address(), address);
+        }
+        return new Peer(
+                node.tier(),
+                node.index(),
+                new InetSocketAddress(address, node.ports().link()));
+    }
+
+    /** A node gets ready before it is listed, and for that it needs its place among its tier's other new nodes. */
+    private static List<Posting> asIfListed(ClusterMap map, Posting own) {
+        int size = map.inForce(own.tier()).size();
+        return map.listing(map.arrivals().stream()
+                        .filter(node -> node.tier() == own.tier())
+                        .filter(node -> node.index() >= size || (node.equals(own) && own.tier() != Tier.STORE))
+                        .toList())
+                .inForce();
+    }
+}

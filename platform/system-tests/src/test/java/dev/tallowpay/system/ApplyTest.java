@@ -1,0 +1,87 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.system.Shoppers.Order;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Running clusters that change their stateless nodes and their hosts, while every checkout must be applied. */
+class ApplyTest extends CommandTest {
+    @Test
+    void statelessTiersGrowAndShrinkAndTheClusterThenRestartsAsItIs() throws IOException {
+        Path d = dir.resolve("d");
+        try (TestCluster cluster = TestCluster.up(d, shape(1, 1, 2, 6).toString())) {
+            List<Slot> before = cluster.control().slots();
+            List<OptionalLong> pids =
+                    before.stream().map(cluster.control()::pid).toList();
+            ProcessHandle removed = process(cluster.control(), "ledger-1");
+            List<Order> acknowledged;
+            try (Shoppers shoppers = new Shoppers(cluster)) {
+                refusesWhatItCannotDo(d);
+                killOnceItSays("Starting", "apply", "--dir", d, "--topology", shape(2, 3, 2, 6));
+                assertThat(tallowpay("status", "--dir", d).ok()).contains("under way");
+                assertThat(tallowpay("apply", "--dir", d).ok()).contains("In service: gateway-1, pricing-1, pricing-2");
+                assertThat(before.stream().map(cluster.control()::pid)).isEqualTo(pids);
+                assertThat(Cluster.open(d).slots()).containsAll(before);
+                Slot added = Cluster.open(d).slot("gateway-1");
+                assertThat(d.resolve("cluster.json"))
+                        .content()
+                        .contains(added.url().toString());
+                Order order = shoppers.acknowledged().getFirst();
+                Eventually.until(
+                        "the new gateway to replay",
+                        () -> order.attempt(cluster, added).replayed());
+
+                cluster.control().stop(List.of(cluster.control().slot("pricing-0")));
+                shoppers.awaitMore(100);
+                tallowpay("apply", "--dir", d, "--topology", shape(2, 2, 1, 6)).ok();
+                assertThat(removed.onExit()).succeedsWithin(Duration.ofMinutes(1));
+                assertThat(d.resolve("cluster.json")).content().doesNotContain("ledger-1", "pricing-2");
+                shoppers.awaitMore(100);
+                shoppers.close();
+                acknowledged = shoppers.acknowledged();
+            }
+            List<Slot> after = Cluster.open(d).slots();
+            tallowpay("down", "--dir", d).ok();
+            assertRefused("run 'up' first", "apply", "--dir", d);
+            tallowpay("up", "--dir", d).ok();
+            assertThat(Cluster.open(d).slots()).isEqualTo(after);
+            Eventually.until(
+                    "every charge to arrive once", () -> Shoppers.merchantsHave(cluster) == acknowledged.size());
+        }
+    }
+
+    private void refusesWhatItCannotDo(Path d) throws IOException {
+        ClusterMap before = Cluster.open(d).map();
+        assertRefused("groups can only be added", "apply", "--dir", d, "--topology", shape(3, 3, 3, 3));
+        for (List<String> edit : List.of(
+                List.of("opening_credit: 5", "opening_credit 100000000"),
+                List.of("opening_credit: 100000000, tls: true", "tls cannot change"),
+                List.of("opening_credit: 100000000, base_port: 2000", "base_port cannot change"))) {
+            Path file = Files.writeString(
+                    dir.resolve("bad.yaml"), "{gateway: 2, pricing: 1, ledger: 1, store: 6, " + edit.getFirst() + "}");
+            assertRefused(edit.getLast(), "apply", "--dir", d, "--topology", file);
+        }
+        assertRefused("no host 'z'", "apply", "--dir", d, "--host", "z");
+        assertRefused("holds no data", "replace", "--dir", d, "ledger-0");
+        assertRefused("one at a time", "replace", "--dir", d, "store-0", "store-1");
+        assertThat(Cluster.open(d).map()).isEqualTo(before);
+    }
+
+    private Path shape(int gateways, int pricing, int ledgers, int stores) throws IOException {
+        return Files.writeString(
+                dir.resolve("t.yaml"),
+                "{gateway: %d, pricing: %d, ledger: %d, store: %d, opening_credit: 100000000}"
+                        .formatted(gateways, pricing, ledgers, stores));
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.system.Shoppers.Order;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Machines that come, go and are lost. Each host has a folder of its own and a loopback address. */
+class HostsTest extends CommandTest {
+    @Test
+    void aHostTakesOverFromAnotherUnderLoad() throws IOException {
+        Path c = dir.resolve("c");
+        Path d = dir.resolve("d");
+        initThreeHosts(2);
+        copy(c, d);
+        upOnHosts("a", "b", "c");
+        Path next = Files.writeString(
+                dir.resolve("next.yaml"),
+                Files.readString(dir.resolve("t.yaml"))
+                        .replace("c: 127.0.0.4", "d: 127.0.0.5")
+                        .replace("pricing: 2", "pricing: 3"));
+        List<ProcessHandle> leaving = List.of(process(Cluster.open(c), "store-2"), process(Cluster.open(c), "store-5"));
+        try (TestCluster cluster = TestCluster.up(Cluster.open(dir.resolve("a")))) {
+            Shoppers shoppers = new Shoppers(cluster);
+            try (shoppers) {
+                shoppers.awaitMore(200);
+                killOnceItSays("Starting store", "apply", "--dir", d, "--topology", next, "--host", "d");
+                assertRefused("is on its way to host d", "apply", "--dir", c, "--topology", dir.resolve("t.yaml"));
+                together(
+                        List.of("apply", "--dir", d, "--topology", next),
+                        List.of("apply", "--dir", dir.resolve("a"), "--topology", next));
+                // Hosts b and c ran no command, and have only heard of the change.
+                leaving.forEach(node -> assertThat(node.onExit()).succeedsWithin(Duration.ofMinutes(1)));
+                assertThat(Cluster.open(d).localSlots())
+                        .extracting(Slot::name)
+                        .containsExactly("pricing-2", "store-2", "store-5");
+
+                tallowpay("down", "--dir", dir.resolve("b")).ok();
+                shoppers.awaitMore(100);
+                upOnHosts("b");
+            }
+            Eventually.until(
+                    "every charge to arrive once",
+                    () -> Shoppers.merchantsHave(cluster)
+                            == shoppers.acknowledged().size());
+            assertThat(dir.resolve("b/topology.yaml")).content().contains("127.0.0.5");
+            tallowpay("books", "--dir", d).ok();
+        }
+    }
+
+    @Test
+    void afterAColdStartWithoutAMachineStatusNamesTheCommandThatBringsServiceBack() throws IOException {
+        Path a = dir.resolve("a");
+        initThreeHosts(2);
+        upOnHosts("a", "b", "c");
+        List<Order> acknowledged;
+        try (TestCluster cluster = TestCluster.up(Cluster.open(a));
+                Shoppers shoppers = new Shoppers(cluster)) {
+            shoppers.awaitMore(200);
+            acknowledged = shoppers.acknowledged();
+        }
+        killAll();
+        for (String host : List.of("a", "b")) {
+            Cluster cluster = Cluster.open(dir.resolve(host));
+            cluster.start(cluster.localSlots());
+        }
+
+        String command = "replace --dir " + a + " store-2 store-5";
+        Eventually.until(
+                "status to name the command",
+                () -> tallowpay("status", "--dir", a).ok().endsWith(command));
+        assertThat(tallowpay((Object[]) command.split(" ", -1)).ok()).contains("serves without store-5");
+
+        try (TestCluster cluster = TestCluster.up(Cluster.open(a))) {
+            assertThat(acknowledged).allMatch(order -> order.settle(cluster).replayed());
+            tallowpay("replace", "--dir", a, "store-2", "--host", "a").ok();
+            // The machine turns up again, with its old map and its old data.
+            upOnHosts("c");
+            assertThat(Cluster.open(dir.resolve("c")).localSlots())
+                    .extracting(Slot::name)
+                    .containsExactly("store-5");
+            tallowpay("down", "--dir", dir.resolve("b")).ok();
+            assertThat(acknowledged).allMatch(order -> order.settle(cluster).replayed());
+        }
+    }
+}

@@ -47,13 +47,19 @@ final class StatusCommand implements Runnable {
 
     private static String details(JsonNode facts) {
         String own = facts.propertyStream()
-                .filter(fact -> fact.getValue().isValueNode() && !IN_COLUMNS.contains(fact.getKey()))
-                .map(fact -> fact.getKey() + "=" + fact.getValue().asText())
+                .filter(fact -> !fact.getValue().isObject() && !IN_COLUMNS.contains(fact.getKey()))
+                .map(fact -> fact.getKey() + "=" + text(fact.getValue()))
                 .collect(Collectors.joining(" "));
         String shedding = facts.path("shedding_per_s")
                 .propertyStream()
                 .map(rate -> rate.getKey() + " " + rate.getValue().asLong() + "/s")
                 .collect(Collectors.joining(", "));
         return shedding.isEmpty() ? own : own + "  SHEDDING " + shedding;
+    }
+
+    private static String text(JsonNode value) {
+        return value.isArray()
+                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                : value.asText();
     }
 }

@@ -18,6 +18,9 @@ final class JvmCommand {
             "-XX:+UseCompactObjectHeaders",
             "-Xss512k",
             "-XX:-UsePerfData",
+            // The thread that frees idle monitors would wake four times a second.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:AsyncDeflationInterval=10000",
             // The compiler would leave out branches never taken, and throw the code away at the first refusal.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
@@ -92,7 +95,6 @@ final class JvmCommand {
         return List.of(
                 Training.flagFor(Path.of(caches), tier),
                 // Mapped where it was made to lie, the cache's pages stay clean and the tier's nodes share them.
-                "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:ArchiveRelocationMode=0",
                 // With a trained profile, a method goes from C1's fast code to C2 at its first report to the JVM.
                 // Reporting after 2^14 calls, not 2^11, keeps C2 for the methods that will repay it.

@@ -29,6 +29,10 @@ public record RotatingKey(Path current) {
     public List<byte[]> accepted() throws IOException {
         List<byte[]> keys = new ArrayList<>();
         for (Path file : List.of(next(), current, previous())) {
+            // Every node looks each second, and an exception is dear.
+            if (!file.equals(current) && !file.toFile().exists()) {
+                continue;
+            }
             try {
                 byte[] key = read(file);
                 if (keys.stream().noneMatch(other -> Arrays.equals(key, other))) {

@@ -4,7 +4,7 @@ import dev.tallowpay.files.RotatingKey;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,10 +47,11 @@ final class KeyWatch implements Supplier<List<byte[]>> {
     private void reload(Consumer<List<byte[]>> changed) {
         try {
             List<byte[]> found = files.accepted();
-            if (Collections.disjoint(fingerprints(found), fingerprints())) {
+            int kept = countHeld(found);
+            if (kept == 0) {
                 throw new IOException(files.current() + " was replaced, not rotated");
             }
-            if (!fingerprints(found).equals(fingerprints())) {
+            if (kept != found.size() || kept != keys.size()) {
                 changed.accept(found);
                 keys = found;
                 LOG.log(Level.INFO, "{0}: accepting {1}", files.current().getFileName(), fingerprints());
@@ -62,6 +63,17 @@ final class KeyWatch implements Supplier<List<byte[]>> {
                 LOG.log(Level.WARNING, "keeping the keys in use: {0}", e.getMessage());
             }
         }
+    }
+
+    /** It runs too seldom to be compiled, and on every node, so it is kept plain. */
+    private int countHeld(List<byte[]> found) {
+        int count = 0;
+        for (byte[] key : found) {
+            for (byte[] held : keys) {
+                count += Arrays.equals(key, held) ? 1 : 0;
+            }
+        }
+        return count;
     }
 
     private static List<String> fingerprints(List<byte[]> keys) {

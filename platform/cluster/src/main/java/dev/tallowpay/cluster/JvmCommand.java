@@ -134,6 +134,7 @@ final class JvmCommand {
         if (plan.heapMib() >= ROOMY_HEAP_MIB) {
             words.addAll(ROOMY);
         }
+        words.addAll(scheduling.compilerFlags(Runtime.getRuntime().availableProcessors()));
         words.addAll(plan.jvmFlags());
         words.addAll(launch.jvmFlags());
         words.addAll(List.of(launch.mainClass(), NodeConfigs.file(folder, slot).toString()));

@@ -14,13 +14,22 @@ final class Scheduling {
 
     private static final int CROWD = 100;
 
+    /** Beyond this, a node gets too little CPU ever to repay the optimising compiler. See journal/thousand.md. */
+    private static final int MOST_OPTIMISED_NODES_PER_CORE = 16;
+
+    private final int nodes;
     private final boolean besideGateway;
     private final boolean crowded;
 
     /** @param neighbours the tier of each node on the machine */
     Scheduling(List<Tier> neighbours) {
+        nodes = neighbours.size();
         besideGateway = neighbours.contains(Tier.GATEWAY);
         crowded = neighbours.size() > CROWD;
+    }
+
+    List<String> compilerFlags(int cores) {
+        return nodes > MOST_OPTIMISED_NODES_PER_CORE * cores ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
     /** The commands that go before a node's own. Each execs the next. */

@@ -12,6 +12,14 @@ import org.junit.jupiter.api.Test;
 
 class SchedulingTest {
     @Test
+    void aThousandNodesDoWithoutTheOptimisingCompilerOnlyIfTheyShareOneMachine() {
+        assertThat(new Scheduling(Collections.nCopies(1000, Tier.PRICING)).compilerFlags(32))
+                .containsExactly("-XX:TieredStopAtLevel=1");
+        assertThat(new Scheduling(Collections.nCopies(42, Tier.PRICING)).compilerFlags(8))
+                .isEmpty();
+    }
+
+    @Test
     void innerTiersGiveWayOnlyToAGatewayOnTheirMachine() {
         var mixed = new Scheduling(List.of(Tier.GATEWAY, Tier.STORE));
 

@@ -50,9 +50,14 @@ public final class RetryPlan {
      * the patience that its slot was to leave.
      */
     public static OptionalLong afterHint(boolean booked, long retryAfterNanos, long patienceNanos) {
-        return booked && retryAfterNanos + LAST_CALL_NANOS / 2 < patienceNanos
+        return booked && worthSending(patienceNanos - retryAfterNanos)
                 ? OptionalLong.of(retryAfterNanos)
                 : OptionalLong.empty();
+    }
+
+    /** Whether a return that was planned in good time, and then delayed, still has a chance with this much patience. */
+    public static boolean worthSending(long patienceNanos) {
+        return patienceNanos > LAST_CALL_NANOS / 2;
     }
 
     /** After a timeout or a reset, when no server had the chance to book a return. */

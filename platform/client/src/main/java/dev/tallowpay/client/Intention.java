@@ -222,7 +222,7 @@ public final class Intention {
         greetsFirst = false;
         paced = true;
         dueAt = welcome == Welcome.ROOM || unaskedAt - now < 0 ? now : unaskedAt;
-        return giveUpAt - dueAt > 0;
+        return RetryPlan.worthSending(giveUpAt - dueAt);
     }
 
     private boolean greetLater(double spanShare, long now, RandomGenerator random) {

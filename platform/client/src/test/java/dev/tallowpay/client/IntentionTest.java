@@ -79,6 +79,16 @@ class IntentionTest {
     }
 
     @Test
+    void aGreetingThatUsedUpThePatienceIsFollowedByNoAttempt() {
+        write.connectedLate(SECOND);
+        long giveUpAt = SECOND + write.patienceNanos(SECOND);
+
+        assertThat(write.greeted(Welcome.ROOM, giveUpAt - SECOND / 4, random)).isTrue();
+        assertThat(write.greeted(Welcome.ROOM, giveUpAt - SECOND / 50, random)).isFalse();
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
     void afterALateConnectionAsksForRoomAtOnceAndOnlyOnce() {
         assertThat(write.isLate(SECOND / 2)).isFalse();
         assertThat(write.isLate(SECOND)).isTrue();

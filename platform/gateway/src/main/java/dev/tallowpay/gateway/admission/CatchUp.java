@@ -3,9 +3,8 @@ package dev.tallowpay.gateway.admission;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
-import dev.tallowpay.overload.Trickle;
 import dev.tallowpay.overload.WaitQueue;
-import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -27,34 +26,9 @@ final class CatchUp implements Triage {
     /** A few late requests after a pause are no backlog, and are answered however slow the machine is. */
     private static final int LEAST_ASKS = 8;
 
-    /** A request that has waited this long for us shows that refusals are about to be later than promised. */
-    private static final long BEHIND_NANOS = Duration.ofMillis(50).toNanos();
-
-    /** Enough to serve what a hiccup has held up. */
-    private static final int LATE_AT_ONCE = 2_000;
-
-    private static final int LATE_PER_S = 2_000;
-
-    /** A gateway that is cold, flooded or just out of time is slow: serving late requests would put it further behind. */
-    private static final int LATE_AT_ONCE_WHILE_SLOW = 200;
-
-    private static final int LATE_PER_S_WHILE_SLOW = 500;
-
-    /** Of those, at once and each second. The rest are kept for payments. */
-    private static final int OTHERS_WHILE_SLOW = 100;
-
-    private static final long BEHIND_WHILE_SLOW_NANOS = BEHIND_NANOS / 2;
-    private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long COLD_NANOS = Duration.ofSeconds(8).toNanos();
-
     private final Clock clock;
     private final LongSupplier previousPoll;
-    private final Trickle late;
-    private final Trickle lateWhileSlow;
-    private final Trickle othersWhileSlow;
-    private long slowUntil;
-    private long turn;
-    private int askedInTurn;
+    private final Lateness lateness;
     private long askedAt;
     private long wokeAt;
     private int lateAsks;
@@ -64,10 +38,7 @@ final class CatchUp implements Triage {
         long now = clock.nanos();
         this.clock = clock;
         this.previousPoll = previousPoll;
-        this.late = new Trickle(LATE_PER_S, LATE_AT_ONCE, now);
-        this.lateWhileSlow = new Trickle(LATE_PER_S_WHILE_SLOW, LATE_AT_ONCE_WHILE_SLOW, now);
-        this.othersWhileSlow = new Trickle(OTHERS_WHILE_SLOW, OTHERS_WHILE_SLOW, now);
-        this.slowUntil = now + COLD_NANOS;
+        this.lateness = new Lateness(now);
         this.askedAt = now;
         this.wokeAt = now - PAUSE_NANOS;
     }
@@ -79,44 +50,19 @@ final class CatchUp implements Triage {
 
     /** A caller who may have timed out gets no slot, and nor do more late callers than we have time to book. */
     @Override
-    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+    public boolean dismisses(long arrivedAt, Deadline deadline) {
         long now = clock.nanos();
-        return deadline.expiredAt(now - GRACE_NANOS) || !hasTimeFor(flow, arrivedAt, previousPoll.getAsLong(), now);
+        return deadline.expiredAt(now - GRACE_NANOS) || !lateness.reads(now - arrivedAt, now);
+    }
+
+    @Override
+    public void heard(Verdict verdict) {
+        lateness.heard(verdict.reply() instanceof Reply.Refused);
     }
 
     @Override
     public boolean abandons(long waitingSince, boolean wasCutOff) {
         return abandons(waitingSince, wasCutOff, previousPoll.getAsLong(), clock.nanos());
-    }
-
-    /** Whether a request may be authenticated, and served or booked. That costs many times what dismissing it does. */
-    boolean hasTimeFor(Flow flow, long arrivedAt, long previousPoll, long now) {
-        askedInTurn = previousPoll == turn ? askedInTurn + 1 : 1;
-        turn = previousPoll;
-        if (askedInTurn > LATE_AT_ONCE) {
-            staySlow(now);
-        }
-        long waited = now - arrivedAt;
-        boolean slow = now - slowUntil < 0;
-        if (waited <= (slow ? BEHIND_WHILE_SLOW_NANOS : BEHIND_NANOS)
-                || ((!slow || takesWhileSlow(flow, now)) && late.tryTake(now))) {
-            return true;
-        }
-        // The stricter rule must not keep itself in force.
-        if (waited > BEHIND_NANOS) {
-            staySlow(now);
-        }
-        return false;
-    }
-
-    private boolean takesWhileSlow(Flow flow, long now) {
-        return (flow == Flow.PAYMENT || othersWhileSlow.tryTake(now)) && lateWhileSlow.tryTake(now);
-    }
-
-    private void staySlow(long now) {
-        if (slowUntil - now < SLOW_NANOS) {
-            slowUntil = now + SLOW_NANOS;
-        }
     }
 
     boolean abandons(long waitingSince, boolean wasCutOff, long previousPoll, long now) {
@@ -126,7 +72,7 @@ final class CatchUp implements Triage {
         }
         askedAt = now;
         if (wasCutOff) {
-            staySlow(now);
+            lateness.fellBehind(now);
         }
         if (wokeAt - waitingSince > PAUSE_NANOS) {
             return now - wokeAt > ANSWERING_NANOS && ++lateAsks > LEAST_ASKS;

@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.Deadline;
-import dev.tallowpay.rpc.Flow;
 
 /** Decides which requests a loop that has fallen behind does not read. Each loop that serves sockets has its own. */
 public interface Triage {
@@ -24,9 +23,12 @@ public interface Triage {
      *
      * @return whether the attempt is refused unread: not authenticated, not booked, and not submitted
      */
-    default boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+    default boolean dismisses(long arrivedAt, Deadline deadline) {
         return false;
     }
+
+    /** Hears how an attempt that was read has ended. */
+    default void heard(Verdict verdict) {}
 
     /** Whether a request that would be abandoned or dismissed is read after all, since its caller can wait in the queue. */
     default boolean spares(Deadline deadline) {

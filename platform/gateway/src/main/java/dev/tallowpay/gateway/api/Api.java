@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Api implements RequestHandler {
     private final Crowds crowds;
     private final ApiMetrics.Tally metrics;
 
+    private final AtomicBoolean shed = new AtomicBoolean();
     private boolean draining;
 
     public Api(TokenKeys keys, int shards, EdgeLink edge, Clock clock, ApiMetrics metrics) {
@@ -47,6 +49,11 @@ public final class Api implements RequestHandler {
         this.attempts = new AttemptReader(keys, new Placement(shards), clock, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
+    }
+
+    @Override
+    public boolean hasShed() {
+        return shed.getAndSet(false);
     }
 
     @Override
@@ -120,13 +127,11 @@ public final class Api implements RequestHandler {
         // The edge must see and remember a caller who does not mark its retries.
         Outbound unread = number > 0 ? refusalUnread(request, route, deadline, crowd) : null;
         if (unread != null) {
+            shed.setRelease(true);
             exchange.end(unread);
             return;
         }
-        if (crowd != null) {
-            crowd.read();
-            exchange.crowd = crowd;
-        }
+        exchange.crowd = crowd;
         AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
         exchange.caller = route == Route.LIST_ORDERS ? opened.subject() : "";
         if (edge.turnAway(opened.head(), exchange)) {
@@ -144,14 +149,13 @@ public final class Api implements RequestHandler {
     /** Null if the request is to be read. */
     private @Nullable Outbound refusalUnread(
             Inbound request, Route route, Deadline deadline, Crowds.@Nullable Crowd crowd) {
-        if (crowd != null
-                && crowd.hopeless(clock.nanos() - request.readyAt())
-                && request.header(Header.RETRY_TICKET) == null) {
+        long waited = clock.nanos() - request.readyAt();
+        if (crowd != null && request.header(Header.RETRY_TICKET) == null && crowd.throttles(waited)) {
             edge.dismissed(route.flow, request.readyAt(), Cause.UNFAIR);
             return answers.unbooked(Problem.UNFAIR, route.write(), random);
         }
-        boolean bystander = crowd == null && crowds.outnumber(route.flow);
-        if (bystander || !edge.triage().dismisses(route.flow, request.readyAt(), deadline) || spares(request)) {
+        boolean bystander = crowd == null && crowds.outnumber(route.flow, waited);
+        if (bystander || !edge.triage().dismisses(request.readyAt(), deadline) || spares(request)) {
             return null;
         }
         edge.dismissed(route.flow, request.readyAt(), crowd != null && crowds.prevail() ? Cause.UNFAIR : Cause.EXPIRED);
@@ -215,6 +219,7 @@ public final class Api implements RequestHandler {
 
         @Override
         public void accept(Verdict verdict) {
+            edge.triage().heard(verdict);
             crowds.ended(crowd, verdict);
             end(answers.to(verdict, caller, requireNonNull(route).write()));
         }

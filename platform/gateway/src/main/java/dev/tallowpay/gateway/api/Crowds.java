@@ -23,6 +23,9 @@ final class Crowds {
     /** Short of the wait at which requests are refused unread, so that the counts are ready by then. */
     private static final long LATE_NANOS = Duration.ofMillis(15).toNanos();
 
+    /** A wait this long shows that refusing the crowds is not enough. */
+    private static final long TOO_LATE_NANOS = Duration.ofMillis(75).toNanos();
+
     private static final int FAIR_PARTS = 16;
 
     /** Fewer requests than this are no crowd, and cost nothing to read. */
@@ -34,20 +37,27 @@ final class Crowds {
     /** One caller or merchant. */
     static final class Crowd {
         private long sender;
-        private int sent;
-        private int read;
+        private int votes;
+        private int asked;
+
+        /** Those that were refused with no slot, by the edge or by {@link #throttles}. */
         private int inVain;
 
-        /**
-         * Whether so much of it is refused with no slot that a request need not be read to be told the same. While the loop
-         * has time, it reads twice what is served: new room is then found quickly, and one full shard costs no other.
-         */
-        boolean hopeless(long waitedNanos) {
-            return inVain > LEAST + (waitedNanos > LATE_NANOS ? 0 : read - inVain);
-        }
+        private double credit;
 
-        void read() {
-            read++;
+        /**
+         * Whether a request is refused unread, since the edge would only do the same. A loop that has time reads twice what
+         * has lately been of use: new room is then found quickly, and one full shard costs no other.
+         */
+        boolean throttles(long waitedNanos) {
+            double worthReading = LEAST + (waitedNanos > LATE_NANOS ? 1.0 : 2.0) * Math.max(0, asked - inVain);
+            credit += Math.min(1, worthReading / asked);
+            if (credit >= 1) {
+                credit--;
+                return false;
+            }
+            inVain++;
+            return true;
         }
     }
 
@@ -96,6 +106,7 @@ final class Crowds {
             countFlow(flow);
         } else {
             inCrowds++;
+            crowd.asked++;
         }
         return crowd;
     }
@@ -126,9 +137,9 @@ final class Crowds {
         return 2 * inCrowds > identified;
     }
 
-    /** Whether most requests rank below those of this flow that belong to no crowd. Refusing them is then enough to catch up. */
-    boolean outnumber(Flow flow) {
-        return prevail() || (flow == Flow.PAYMENT && others + inCrowds > payments + LEAST);
+    /** Whether most requests rank below those of this flow that belong to no crowd. Refusing them should be enough to catch up. */
+    boolean outnumber(Flow flow, long waitedNanos) {
+        return flow == Flow.PAYMENT ? others + inCrowds > payments + LEAST : prevail() && waitedNanos < TOO_LATE_NANOS;
     }
 
     private @Nullable Crowd vote(long sender) {
@@ -137,12 +148,12 @@ final class Crowds {
         }
         Crowd slot = slots[(int) sender & (SLOTS - 1)];
         if (slot.sender == sender) {
-            return ++slot.sent > Math.max(LEAST, identified / FAIR_PARTS) ? slot : null;
+            return ++slot.votes > Math.max(LEAST, identified / FAIR_PARTS) ? slot : null;
         }
-        if (--slot.sent < 0) {
+        if (--slot.votes < 0) {
             slot.sender = sender;
-            slot.sent = 1;
-            slot.read = 0;
+            slot.votes = 1;
+            slot.asked = 0;
             slot.inVain = 0;
         }
         return null;
@@ -156,8 +167,8 @@ final class Crowds {
         payments >>= halvings;
         others >>= halvings;
         for (Crowd slot : slots) {
-            slot.sent >>= halvings;
-            slot.read >>= halvings;
+            slot.votes >>= halvings;
+            slot.asked >>= halvings;
             slot.inVain >>= halvings;
         }
     }

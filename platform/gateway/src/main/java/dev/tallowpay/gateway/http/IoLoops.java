@@ -43,7 +43,6 @@ final class IoLoops {
     private final IoLoop home;
     private final List<IoLoop> all = new ArrayList<>();
     private volatile boolean spread;
-    private boolean moving;
     private boolean settled;
     private int placed;
     private long lookedAt;
@@ -95,7 +94,11 @@ final class IoLoops {
         cpuNanos += used;
         lookedAt += elapsed;
         double load = (double) used / elapsed;
-        boolean wanted = spreading.wanted(load, moving);
+        boolean shed = false;
+        for (IoLoop loop : all) {
+            shed |= loop.connections().handler().hasShed();
+        }
+        boolean wanted = spreading.wanted(load, shed);
         while (wanted && all.size() <= threads.helpers()) {
             Loop helper = HelperLoops.start(node, all.size(), HELPER_TURN_PAUSE);
             all.add(CompletableFuture.supplyAsync(() -> factory.apply(helper, threads.helpers()), helper)
@@ -103,7 +106,7 @@ final class IoLoops {
         }
         spread = wanted;
         if (spread) {
-            moving = home.connections().handOver(() -> next().connections());
+            home.connections().handOver(() -> next().connections());
         } else {
             all.subList(1, all.size())
                     .forEach(helper -> helper.run(own -> own.connections().handOver(home::connections)));

@@ -10,9 +10,9 @@ import java.time.Duration;
  * @param spreadAbove the load of the node's loop at which connections move to the helpers
  * @param gatherBelow the load of all the threads together at which they move back
  * @param period how often the load is looked at
- * @param longestRest the most periods for which helpers are not tried again, when they keep gaining nothing
+ * @param gatherAfter for how many periods on end the load must be that low
  */
-public record IoThreads(int helpers, double spreadAbove, double gatherBelow, Duration period, int longestRest) {
+public record IoThreads(int helpers, double spreadAbove, double gatherBelow, Duration period, int gatherAfter) {
     /** A request costs a helper two to three times what it costs the node's loop, so more would only wait for that. */
     public static final IoThreads DEFAULT = upTo(3);
 
@@ -20,6 +20,6 @@ public record IoThreads(int helpers, double spreadAbove, double gatherBelow, Dur
 
     /** Helpers that do not get more than one core between them are all cost. */
     public static IoThreads upTo(int helpers) {
-        return new IoThreads(helpers, 0.8, 1.05, Duration.ofMillis(200), 64);
+        return new IoThreads(helpers, 0.8, 1.05, Duration.ofMillis(200), 10);
     }
 }

@@ -11,6 +11,11 @@ public interface RequestHandler {
     /** A caller who was busy and has fallen quiet can still be reached. */
     default void linkAlive(long at) {}
 
+    /** Whether it has refused a request unread since it was last asked. This alone is called on the node's loop. */
+    default boolean hasShed() {
+        return false;
+    }
+
     /** The server has closed its port, and serves what it has. */
     default void beginDraining() {}
 

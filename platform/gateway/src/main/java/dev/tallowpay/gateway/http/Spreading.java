@@ -3,34 +3,31 @@ package dev.tallowpay.gateway.http;
 import java.util.function.IntSupplier;
 
 /**
- * Decides, once a period, whether connections belong on helpers. It goes by CPU time and not by delay: a loop that is
- * starved of CPU would only lose by more threads. Under a quota they gain nothing either, and are tried ever less often.
+ * Decides, once a period, whether connections belong on helpers. CPU time alone misleads on a busy machine, where a full loop
+ * gets two thirds of a core, and full helpers little more. So it also goes by whether requests are refused unread.
  */
 final class Spreading {
+    /** A loop that is behind and gets less than this is starved, and would only lose by more threads. */
+    private static final double STARVED_BELOW = 0.5;
+
     private final IoThreads threads;
     private final IntSupplier allowedCores;
     private boolean spread;
-    private int rest;
-    private int restLeft;
+    private boolean shedBefore;
+    private int easyPeriods;
 
     Spreading(IoThreads threads, IntSupplier allowedCores) {
         this.threads = threads;
         this.allowedCores = allowedCores;
     }
 
-    /** @param moving whether connections are still on their way, so that the helpers have yet to show what they gain */
-    boolean wanted(double load, boolean moving) {
-        boolean full = load > threads.spreadAbove();
-        if (!spread) {
-            restLeft = Math.max(-1, restLeft - 1);
-            spread = full && restLeft < 0 && allowedCores.getAsInt() > 1;
-        } else if (load >= threads.gatherBelow()) {
-            rest = 0;
-        } else if (!(full && moving)) {
-            spread = false;
-            rest = Math.min(Math.max(1, 2 * rest), threads.longestRest());
-            restLeft = rest;
-        }
+    /** @param shed whether any request was refused unread. One such period may be a backlog, which is gone before helpers could begin. */
+    boolean wanted(double load, boolean shed) {
+        boolean behind = shed && shedBefore && load > STARVED_BELOW;
+        shedBefore = shed;
+        easyPeriods = spread && !behind && load < threads.gatherBelow() ? easyPeriods + 1 : 0;
+        boolean needed = spread ? easyPeriods < threads.gatherAfter() : behind || load > threads.spreadAbove();
+        spread = needed && allowedCores.getAsInt() > 1;
         return spread;
     }
 }

@@ -102,9 +102,9 @@ final class Stage implements AutoCloseable {
                 Triage real = edge.triage(loop);
                 return new Triage() {
                     @Override
-                    public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                    public boolean dismisses(long arrivedAt, Deadline deadline) {
                         // No rehearsal can wait for a request to grow this old.
-                        return real.dismisses(flow, arrivedAt, new Deadline(deadline.nanos() - AGING_NANOS));
+                        return real.dismisses(arrivedAt, new Deadline(deadline.nanos() - AGING_NANOS));
                     }
                 };
             }

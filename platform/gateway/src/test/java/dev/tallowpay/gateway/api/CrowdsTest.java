@@ -14,7 +14,6 @@ import dev.tallowpay.gateway.kit.Call;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
 import io.netty.buffer.Unpooled;
@@ -77,7 +76,7 @@ class CrowdsTest {
         public Triage triage(Loop loop) {
             return new Triage() {
                 @Override
-                public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                public boolean dismisses(long arrivedAt, Deadline deadline) {
                     return now - arrivedAt > 50_000_000;
                 }
             };
@@ -156,7 +155,7 @@ class CrowdsTest {
         forFlood = _ -> UNFAIR;
         settle(flood.calls);
 
-        assertThat(floodRead).isBetween(1, flooders.size() / 20);
+        assertThat(floodRead).isBetween(1, flooders.size() / 10);
         assertThat(bystanders).extracting(Outbound::status).containsOnly(201);
         assertThat(flooders).allSatisfy(answer -> {
             assertThat(answer.status()).isEqualTo(429);

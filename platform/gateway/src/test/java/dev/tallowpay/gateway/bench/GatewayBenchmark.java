@@ -72,7 +72,7 @@ public final class GatewayBenchmark {
 
     private IoThreads ioThreads() {
         IoThreads usual = IoThreads.upTo(number("helpers", 0));
-        return options.contains("always") ? new IoThreads(usual.helpers(), -1, -1, usual.period(), 0) : usual;
+        return options.contains("always") ? new IoThreads(usual.helpers(), -1, -1, usual.period(), 1) : usual;
     }
 
     private void measure(String loopName) throws InterruptedException {

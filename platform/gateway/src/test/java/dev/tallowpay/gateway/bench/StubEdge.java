@@ -10,7 +10,6 @@ import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
-import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
 import java.util.List;
@@ -36,7 +35,7 @@ record StubEdge(boolean refuses, boolean parsesFirst, boolean dismisses) impleme
     public Triage triage(Loop loop) {
         return new Triage() {
             @Override
-            public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+            public boolean dismisses(long arrivedAt, Deadline deadline) {
                 return dismisses;
             }
         };

@@ -40,7 +40,7 @@ class DismissalTest {
         public Triage triage(Loop loop) {
             return new Triage() {
                 @Override
-                public boolean dismisses(Flow flow, long arrivedAt, Deadline deadline) {
+                public boolean dismisses(long arrivedAt, Deadline deadline) {
                     return asked.incrementAndGet() == 1;
                 }
             };

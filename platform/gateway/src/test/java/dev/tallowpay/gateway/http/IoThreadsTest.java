@@ -39,8 +39,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class IoThreadsTest {
     private static final Duration OFTEN = Duration.ofMillis(2);
-    private static final IoThreads ALWAYS = new IoThreads(3, -1, -1, OFTEN, 0);
-    private static final IoThreads BACK_AND_FORTH = new IoThreads(3, -1, Double.MAX_VALUE, OFTEN, 0);
+    private static final IoThreads ALWAYS = new IoThreads(3, -1, -1, OFTEN, 1);
+    private static final IoThreads BACK_AND_FORTH = new IoThreads(3, -1, Double.MAX_VALUE, OFTEN, 1);
 
     private final HeldEdge held = new HeldEdge();
 

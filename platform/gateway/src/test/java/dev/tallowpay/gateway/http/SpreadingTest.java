@@ -9,36 +9,48 @@ class SpreadingTest {
     private int cores = 8;
     private final Spreading spreading = new Spreading(IoThreads.DEFAULT, () -> cores);
 
-    private long periodsSpread(int periods, double load, boolean moving) {
+    private long periodsSpread(int periods, double load, boolean shed) {
         return IntStream.range(0, periods)
-                .filter(_ -> spreading.wanted(load, moving))
+                .filter(_ -> spreading.wanted(load, shed))
                 .count();
     }
 
     @Test
-    void helpersAreUsedFromWhenTheLoopIsFullUntilOneCoreWouldDo() {
+    void helpersAreUsedFromWhenTheLoopIsFullUntilOneCoreHasDoneForAWhile() {
         assertThat(periodsSpread(100, 0.7, false)).isZero();
         assertThat(periodsSpread(1, 0.95, false)).isOne();
         assertThat(periodsSpread(100, 2, false)).isEqualTo(100);
-        assertThat(periodsSpread(100, 0.7, false)).isZero();
+        assertThat(periodsSpread(100, 0.7, false)).isEqualTo(9);
+    }
+
+    @Test
+    void onABusyMachineTheyAreUsedForAsLongAsRequestsAreRefusedUnread() {
+        assertThat(periodsSpread(100, 0.65, true)).isEqualTo(99);
+        assertThat(periodsSpread(100, 0.9, true)).isEqualTo(100);
+    }
+
+    @Test
+    void notForOneBacklog() {
+        assertThat(periodsSpread(1, 0.7, true) + periodsSpread(100, 0.7, false)).isZero();
+    }
+
+    @Test
+    void notWhileTheProcessIsStarved() {
+        assertThat(periodsSpread(100, 0.1, true)).isZero();
+
+        periodsSpread(1, 1, true);
+        assertThat(periodsSpread(100, 0.1, true)).isEqualTo(9);
     }
 
     @Test
     void notWhileTheProcessIsConfinedToOneCore() {
         cores = 1;
-        assertThat(periodsSpread(100, 1, false)).isZero();
+        assertThat(periodsSpread(100, 1, true)).isZero();
 
         cores = 2;
-        assertThat(periodsSpread(1, 1, false)).isOne();
-    }
+        assertThat(periodsSpread(1, 1, true)).isOne();
 
-    @Test
-    void underAQuotaOfOneCoreTheyAreSeldomTried() {
-        assertThat(periodsSpread(1_000, 1, false)).isBetween(10L, 25L);
-    }
-
-    @Test
-    void theyAreNotJudgedBeforeTheConnectionsHaveMoved() {
-        assertThat(periodsSpread(100, 1, true)).isEqualTo(100);
+        cores = 1;
+        assertThat(periodsSpread(1, 1, true)).isZero();
     }
 }

@@ -5,9 +5,11 @@ import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -17,12 +19,14 @@ final class Layout {
     private final ClusterMap map;
     private final Topology settings;
     private final Map<String, Host> hosts = new LinkedHashMap<>();
+    private final Map<Posting, Slot> byPosting = new HashMap<>();
     private final List<Slot> slots;
 
     Layout(ClusterMap map, Topology settings) {
         this.map = map;
         this.settings = settings;
         map.machines().forEach(machine -> hosts.put(machine.name(), Host.of(machine)));
+        map.postings().forEach(node -> byPosting.put(node, place(node)));
         slots = map.inForce().stream().map(this::slot).toList();
     }
 
@@ -57,6 +61,10 @@ final class Layout {
     }
 
     Slot slot(Posting node) {
+        return Objects.requireNonNullElseGet(byPosting.get(node), () -> place(node));
+    }
+
+    private Slot place(Posting node) {
         Host listed = hosts.get(node.host());
         Host host = listed != null && listed.address().equals(node.address())
                 ? listed

@@ -107,12 +107,12 @@ public final class Planner {
     }
 
     /**
-     * It keeps its ports, but for an admin port that the old process may have on the same loopback interface.
+     * It keeps its ports, but for those that the old process may have on the same interface.
      *
      * @param version of the map that this is for, which serves as a generation that has never been used
      */
     private static Posting moved(Posting node, Machine host, int version) {
-        Posting.Ports ports = node.ports();
+        Posting.Ports ports = node.address().equals(host.address()) ? UNNUMBERED : node.ports();
         return node.withStage(Stage.PLANNED)
                 .withMachine(host)
                 .withPorts(Host.of(host).isLoopback() ? new Posting.Ports(ports.link(), 0, ports.http()) : ports)

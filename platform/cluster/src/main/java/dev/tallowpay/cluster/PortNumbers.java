@@ -53,9 +53,9 @@ final class PortNumbers {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The first gateway's HTTP port, which no later change takes from it. */
+    /** The lowest. It is 0 if a folder that is older than the map has lost the record of its ports. */
     static int base(ClusterMap map) {
-        return map.postings().getFirst().ports().http();
+        return used(map).first();
     }
 
     static IntStream of(Posting node) {

@@ -57,7 +57,9 @@ final class Setup {
         }
         DataPlacement.checkMoves(folder, layout, map);
         int base = PortNumbers.base(map);
-        if (base == 0 || topology.basePort().orElse(base) != base) {
+        if (base == 0
+                || (!topology.basePort().equals(current.basePort())
+                        && topology.basePort().orElse(base) != base)) {
             map = map.with(PortNumbers.all(map.postings(), basePort(topology)));
         }
         return map;

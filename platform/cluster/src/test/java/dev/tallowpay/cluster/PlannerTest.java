@@ -51,6 +51,14 @@ class PlannerTest {
     }
 
     @Test
+    void aNodeThatMovesWithinOneAddressGetsOtherPorts() throws IOException {
+        ClusterMap planned = plan(Planner.first(topology(3, 6, ABC), 20_000), topology(3, 6, ABC.replace("a:", "z:")));
+
+        assertThat(planned.arrivals()).hasSize(5);
+        assertThat(planned.postings().stream().flatMapToInt(PortNumbers::of)).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aNewHostTakesItsShareAndNoMore() throws IOException {
         ClusterMap planned = plan(Planner.first(topology(6, 12, ABC), 20_000), topology(6, 12, ABC + ", d: 10.0.0.4"));
 

@@ -68,7 +68,9 @@ public final class Census {
     }
 
     boolean ready(Posting node) {
-        return facts(node).path("state").asText().equals("ready");
+        JsonNode facts = facts(node);
+        return facts.path("state").asText().equals("ready")
+                && facts.path("generation").asInt() == node.generation();
     }
 
     boolean hasLeader(int group) {

@@ -34,7 +34,8 @@ final class Limits {
                 "being on loopback",
                 current.hosts().getFirst().isLoopback(),
                 next.hosts().getFirst().isLoopback());
-        int basePort = cluster.slots(Tier.GATEWAY).getFirst().url().getPort();
+        int basePort = current.basePort()
+                .orElse(cluster.slots(Tier.GATEWAY).getFirst().url().getPort());
         requireSame("base_port", basePort, next.basePort().orElse(basePort));
         for (Host host : next.hosts()) {
             if (new InetSocketAddress(host.address(), 0).isUnresolved()) {

@@ -135,8 +135,8 @@ class Cluster(Listing):
         self.tree, self.root = tree, folder
         self.folder, self.nodes, self.pids = folder, [], {}
         if topology:
+            self.topology = topology.read_text()
             shell(tree / "tallowpay", "init", "--dir", folder, "--topology", topology)
-        self.topology = (folder / "topology.yaml").read_text()
 
     @property
     def folders(self) -> list[Path]:

@@ -131,6 +131,7 @@ class Conductor:
             # What was acknowledged so far must still be there, whether or not this succeeds.
             self._cluster.begin("up").wait(START_LIMIT_S)
             self._cluster.read()
+            time.sleep(RECOVERY_LIMIT_S + HOLD_S)
         remarks = {"skipped": self._skipped, "exited": self._failures, "interrupted": interrupted}
         traffic.finish(stage.log, remarks)
         if plan.changes_shape and not plan.old_keys:

@@ -41,15 +41,16 @@ class Fleet(Cluster):
         self.read()
 
     def read(self) -> None:
-        """Each host speaks for its own nodes. Of two that list one, the newer has taken it over."""
+        """Each host speaks for its own nodes. Of two that list one, the later start has it."""
         self.folder = self.root / self.hosts[0]
-        nodes, pids = {}, {}
+        nodes: dict[str, Node] = {}
+        pids: dict[str, int] = {}
         for host in self.hosts:
             listing = Listing(self.root / host)
             self.token_key = listing.token_key
             for node in (node for node in listing.nodes if node.host == host):
-                nodes[node.name] = node
-                pids[node.name] = listing.pids.get(node.name)
+                if (pid := listing.pids.get(node.name, 0)) >= pids.get(node.name, 0):
+                    nodes[node.name], pids[node.name] = node, pid
         self.pids = {name: pid for name, pid in pids.items() if pid}
         self.nodes = sorted(nodes.values(), key=lambda node: node.name)
 

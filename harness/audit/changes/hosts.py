@@ -5,10 +5,12 @@ import shlex
 import time
 
 from audit.changes.apply import Harm, apply, check_books, follow
+from audit.changes.seats import replace_frozen
 from audit.cluster import Failure, Node, alive
 from audit.command import Command
 from audit.faults.stage import Stage
 from audit.fleet import Fleet, host_line
+from audit.goodput import RECOVERY_LIMIT_S
 from audit.record import CHANGE
 
 COLD_START_S = 15
@@ -52,11 +54,18 @@ def _newcomer(stage: Stage, command: Command) -> Node | None:
 
 
 def added_host(stage: Stage) -> None:
-    """A fourth host takes its share, and gives it back."""
+    """A fourth host takes its share, and gives it back.
+
+    In between, a frozen leader is rebuilt on the host that its group lacks, and then wakes up.
+    """
     fleet = _fleet(stage)
     usual, new = fleet.topology, fleet.add_host()
     apply(stage, usual + host_line(new))
     time.sleep(3)
+    (free,) = set(fleet.hosts) - {node.host for node in fleet.group(0)}
+    replace_frozen(stage, leader := fleet.leader(0), free)
+    time.sleep(3)
+    stage.make_lead(fleet.named(leader.name))
     apply(stage, usual)
     fleet.drop_host(new)
 
@@ -97,6 +106,7 @@ def missing_host(stage: Stage) -> None:
     """All hosts die, and one stays away. It returns after its replicas have been replaced."""
     fleet = _fleet(stage)
     missing = fleet.hosts[-1]
+    returning = _on(fleet, missing)
     with stage.fault("cold start", fleet.nodes):
         fleet.kill(fleet.nodes)
         fleet.drop_host(missing)
@@ -108,9 +118,12 @@ def missing_host(stage: Stage) -> None:
             stage, replace := Command(fleet.tree, [shlex.split(advice[0])])
         ):
             raise Failure(str(replace if advice else status))
-    time.sleep(15)
-    with stage.fault(CHANGE, []):
-        late = Command(fleet.tree, [["up", "--dir", fleet.root / missing, "--host", missing]])
-        stage.keep_output(late.wait(COLD_START_S))
-        time.sleep(5)
+    with stage.fault(CHANGE, returning):
+        time.sleep(RECOVERY_LIMIT_S + 3)
+        fleet.hosts.append(missing)
+        fleet.up()
+    for node in returning:
+        stage.await_ready(node)
+        if node.tier == "store":
+            stage.make_lead(node)
     check_books(stage)

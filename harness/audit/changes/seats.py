@@ -70,22 +70,27 @@ def replaced_replicas(stage: Stage) -> None:
     """One leader is dead when it is declared lost. Another is frozen, and wakes up afterwards."""
     cluster = stage.cluster
     dead, frozen = map(cluster.leader, stage.some_groups())
-    with stage.fault(CHANGE, [dead, frozen]):
+    with stage.fault(CHANGE, [dead]):
         with stage.fault("crash", [dead]):
             cluster.kill([dead])
             stage.replace_disk(dead, None)
-        _replace(stage, dead)
-        with cluster.frozen([frozen]):
-            with stage.fault("freeze", [frozen]):
-                time.sleep(1)
-            _replace(stage, frozen)
+        _replace(stage, dead, dead.host)
+    replace_frozen(stage, frozen, frozen.host)
     for node in (dead, frozen):
         stage.make_lead(cluster.named(node.name))
     check_books(stage)
 
 
-def _replace(stage: Stage, node: Node) -> None:
-    command = stage.cluster.begin_on_one_host("replace", node.name, host=node.host)
+def replace_frozen(stage: Stage, node: Node, host: str) -> None:
+    with stage.fault(CHANGE, [node]), stage.cluster.frozen([node]):
+        with stage.fault("freeze", [node]):
+            time.sleep(1)
+        _replace(stage, node, host)
+
+
+def _replace(stage: Stage, node: Node, host: str) -> None:
+    elsewhere = ["--host", host] * (host != node.host)
+    command = stage.cluster.begin_on_one_host("replace", node.name, *elsewhere, host=host)
     if not follow(stage, command):
         raise Failure(str(command))
     stage.await_ready(stage.cluster.named(node.name))

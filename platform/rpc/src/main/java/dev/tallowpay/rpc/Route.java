@@ -228,9 +228,20 @@ final class Route implements Service {
         return false;
     }
 
+    /** Such a peer is paused or cut off. Unlike one that is gone, it will be back at full speed. */
+    private boolean anyIsOnlySilent() {
+        for (Candidate candidate : candidates) {
+            Outgoing connection = candidate == null ? null : candidate.link.open();
+            if (connection != null && connection.standing() == Standing.SERVING) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void holdOrRefuse(Call call, long now, Consumer<Reply> done) {
         if (held >= MAX_HELD || !expectsPeer(now)) {
-            done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+            done.accept(new Reply.Refused(anyIsOnlySilent() ? Cause.STALLED : Cause.UNAVAILABLE));
             return;
         }
         held++;

@@ -88,7 +88,8 @@ public final class WaitingPolicy extends RivalPolicy {
 
         private void send(Waiter waiter, Limiter.Listener permit) {
             wire.call(waiter.call(), reply -> {
-                if (reply instanceof Reply.Refused refused && refused.cause() == Cause.UNAVAILABLE) {
+                if (reply instanceof Reply.Refused(Cause cause)
+                        && (cause == Cause.UNAVAILABLE || cause == Cause.STALLED)) {
                     permit.onIgnore();
                     peerless = true;
                     waiting.add(waiter);

@@ -17,8 +17,8 @@ public final class Requests {
             case SET_PRICE -> Flow.CATALOG;
             case QUOTE -> Flow.QUOTE;
             case ADD_TO_CART, REMOVE_FROM_CART, READ_CART -> Flow.CART;
-            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP -> Flow.PAYMENT;
-            case READ_ACCOUNT, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, CLOSE_KEY, OPERATION_NOT_SET -> Flow.ACCOUNT;
+            case CHECKOUT, PRICED_CHECKOUT, REFUND, TOP_UP, CLOSE_KEY -> Flow.PAYMENT;
+            case READ_ACCOUNT, LIST_ORDERS, LIST_EVENTS, LOOK_UP_KEY, OPERATION_NOT_SET -> Flow.ACCOUNT;
         };
     }
 
@@ -32,7 +32,7 @@ public final class Requests {
 
     /** The keys of such operations are kept for good. */
     static boolean movesMoney(OperationCase operation) {
-        return flow(operation) == Flow.PAYMENT;
+        return keyed(operation) && flow(operation) == Flow.PAYMENT;
     }
 
     /** Whether a caller of this kind may ask the gateway for the operation. */

@@ -149,6 +149,12 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
         return removed;
     }
 
+    /** Whether the oldest is down to its slack. It must then go before a newcomer, who can still be refused in time. */
+    public boolean urgent() {
+        T oldest = waiting.peekFirst();
+        return !closed && oldest != null && oldest.deadline().remainingNanos(clock.nanos()) < SLACK_NANOS;
+    }
+
     public int size() {
         return waiting.size();
     }

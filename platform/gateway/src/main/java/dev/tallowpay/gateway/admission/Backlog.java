@@ -85,6 +85,12 @@ final class Backlog {
         return queue != null && queue.size() > 0;
     }
 
+    /** See {@link WaitQueue#urgent}. */
+    boolean urgent(int shard) {
+        WaitQueue<Job> queue = queues[shard];
+        return queue != null && queue.urgent();
+    }
+
     boolean closed(int shard) {
         return queueOf(shard).closed();
     }

@@ -70,14 +70,14 @@ final class Allowance {
     }
 
     boolean take(Rank rank, long now) {
-        if (rank != Rank.RETRY && !plausible.tryTake(now)) {
+        if (rank.first() && !plausible.tryTake(now)) {
             doubt(now);
             adjust(now);
         }
         if (tokens.tryTake(now, rank.keptPart())) {
             return true;
         }
-        if (rank == Rank.RETRY) {
+        if (!rank.first()) {
             return false;
         }
         boolean lends = now - lendingFrom < LENDING_NANOS && lent + 1 < share * (total(now) - usual - Math.sqrt(usual));
@@ -99,6 +99,11 @@ final class Allowance {
         return Math.min(1, (BOUND - 1 - CHANCE * deviation) / (CEILING - 1));
     }
 
+    /** The part of a full share of retries that fits beside the usual traffic. */
+    double partForRetries(long now) {
+        return usual > 0 ? Math.min(1, (total(now) / usual - 1) / (CEILING - 1)) : 1;
+    }
+
     private void adjust(long now) {
         double rate = share * total(now);
         tokens.adjust(Math.max(0, rate - (repaying(now) ? lent : 0)), Math.sqrt(rate), now);
@@ -111,10 +116,15 @@ final class Allowance {
 
     /** Requests that are surely new are their own base, so there chance widens the room and does not narrow it. */
     private double total(long now) {
-        double deviation = 1 / Math.sqrt(Math.max(LEAST_WINDOW, usual));
-        return usual
-                * (now - doubtUntil > 0
-                        ? CEILING * (1 + deviation)
-                        : Math.min(CEILING, BOUND * (1 - CHANCE * deviation)));
+        return usual * CEILING * (now - doubtUntil > 0 ? 1 + deviation(usual) : surePart(usual));
+    }
+
+    /** The part of a usual rate that a window can be counted on to hold, as a base for a full share of retries. */
+    static double surePart(double usualPerSecond) {
+        return Math.min(1, BOUND / CEILING * (1 - CHANCE * deviation(usualPerSecond)));
+    }
+
+    private static double deviation(double usualPerSecond) {
+        return 1 / Math.sqrt(Math.max(LEAST_WINDOW, usualPerSecond));
     }
 }

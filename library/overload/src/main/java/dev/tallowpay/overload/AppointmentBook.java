@@ -106,6 +106,11 @@ public final class AppointmentBook {
         return slotInNanos <= NOTICE_NANOS && slotInNanos >= -GRACE_NANOS;
     }
 
+    /** Whether it is no later than a hint in whole seconds explains. */
+    static boolean isPunctual(long slotInNanos) {
+        return isDue(slotInNanos) && slotInNanos >= -TimeUnit.SECONDS.toNanos(1) - NOTICE_NANOS;
+    }
+
     /** Room for a third of a slot is a slot on every third page. */
     private boolean hasRoom(long page, double perPage) {
         return slots[(int) (page % PAGES)] + scatter(page) < perPage;

@@ -57,6 +57,9 @@ public final class Reception {
         }
         if (visit == Visit.FIRST) {
             traffic.account(attempt).firstAttempt(hold.ownPart());
+            if (unmarkedRead(attempt)) {
+                traffic.unmarkedReadArrived();
+            }
         } else if (visit == Visit.WALK_IN
                 && believed
                 && attempt.number() > 1
@@ -115,6 +118,9 @@ public final class Reception {
                 || (remembers(attempt) && refused.contains(attempt.intention()))) {
             return keepsAppointment(attempt, traffic) ? Visit.BOOKED : Visit.WALK_IN;
         }
+        if (isPoll(attempt) && !traffic.polls().isNew(clock.nanos())) {
+            return Visit.WALK_IN;
+        }
         boolean watched = hold.arrived(attempt.arrivedAt(), stale(attempt), attempt.caller(), attempt.kind());
         // A stale attempt is about to be dropped, and must not take a live caller's part of a hold with it.
         return !watched || stale(attempt) || hold.admits(rank(attempt)) ? Visit.FIRST : Visit.WALK_IN;
@@ -125,6 +131,15 @@ public final class Reception {
         return attempt.keyed() || attempt.number() == 0;
     }
 
+    private static boolean unmarkedRead(Arrival attempt) {
+        return !attempt.keyed() && attempt.number() == 0 && !attempt.endsDoubt();
+    }
+
+    /** A read that comes again after it was answered. Its refusal is not remembered, or all its repeats would be retries. */
+    private boolean isPoll(Arrival attempt) {
+        return unmarkedRead(attempt) && refused.latelyAnswered(attempt.intention());
+    }
+
     /** A caller who comes when it was told needs no ticket. */
     private boolean keepsAppointment(Arrival retry, TrafficClass traffic) {
         String ticket = retry.ticket();
@@ -133,7 +148,7 @@ public final class Reception {
             traffic.account(retry).unbookedReturn();
         }
         OptionalLong slot = remembers(retry) ? refused.slot(retry.intention()) : OptionalLong.empty();
-        boolean onTime = standing != Standing.VOID || (slot.isPresent() && AppointmentBook.isDue(slot.getAsLong()));
+        boolean onTime = standing != Standing.VOID || (slot.isPresent() && onTime(slot.getAsLong(), traffic));
         if (ticket == null && (onTime || retry.number() <= 1)) {
             refused.reliedOn(retry.intention());
         }
@@ -141,6 +156,11 @@ public final class Reception {
             refused.vacate(retry.intention());
         }
         return onTime;
+    }
+
+    /** Callers who ignore hints come in waves, and a wave would take up all the slots of the last seconds at once. */
+    private static boolean onTime(long slotInNanos, TrafficClass traffic) {
+        return traffic.sparse() ? AppointmentBook.isPunctual(slotInNanos) : AppointmentBook.isDue(slotInNanos);
     }
 
     private boolean stale(Arrival attempt) {
@@ -163,7 +183,7 @@ public final class Reception {
             return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
         if (visit == Visit.BOOKED
-                ? traffic.pacer().releasesBooked() && hold.admits(Rank.RETRY)
+                ? traffic.pacer().releasesBooked() && hold.admits(Rank.BOOKED)
                 : releasesSpare(traffic)) {
             return Entry.ADMITTED;
         }
@@ -177,9 +197,15 @@ public final class Reception {
         return !traffic.spareIsPromised() && traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
-    public void answered(Arrival attempt, Visit visit) {
+    public void answered(Arrival attempt, Visit visit, TrafficClass traffic) {
         if (visit != Visit.FIRST) {
             refused.remove(attempt.intention());
+        }
+        if (unmarkedRead(attempt)) {
+            refused.noteAnswer(attempt.intention());
+            if (visit != Visit.FIRST) {
+                traffic.polls().retryAnswered();
+            }
         }
     }
 
@@ -196,6 +222,13 @@ public final class Reception {
             return new Hint(SHORTEST_HINT_NANOS, null);
         }
         long intention = attempt.intention();
+        if (unmarkedRead(attempt)) {
+            traffic.polls().leftUnanswered(visit == Visit.FIRST, clock.nanos());
+        }
+        if (isPoll(attempt)) {
+            troubled(attempt, visit, traffic);
+            return unbooked(intention, 0);
+        }
         // One slot for each intention over the whole edge: a caller who comes back early cannot fill the book.
         long heldSlot = visit != Visit.FIRST && remembers(attempt)
                 ? refused.slot(intention).orElse(0)

@@ -41,6 +41,9 @@ public final class RefusedKeys {
     /** Callers are taken to have given up by then. */
     private static final long LIFETIME_MILLIS = Duration.ofSeconds(90).toMillis();
 
+    /** An answer is kept as a refusal too old to count, so it is the first to be forgotten. */
+    private static final long ANSWER_AGE_MILLIS = 2 * LIFETIME_MILLIS;
+
     private static final int WAYS = 4;
     private static final int TIME_BITS = 27;
     private static final long BOOKED = 1L << TIME_BITS;
@@ -125,6 +128,18 @@ public final class RefusedKeys {
         entries[victim] = (intention & FINGERPRINT) | flags | (at & (BOOKED - 1));
     }
 
+    /** Notes an answer here, and tells nobody. */
+    void noteAnswer(long intention) {
+        learn(intention, false, -TimeUnit.MILLISECONDS.toNanos(ANSWER_AGE_MILLIS));
+    }
+
+    /** Whether an answer is the last that is known of it. */
+    boolean latelyAnswered(long intention) {
+        int at = placeOf(intention);
+        long sinceAnswer = at < 0 ? -1 : ageMillis(entries[at], nowMillis()) - ANSWER_AGE_MILLIS;
+        return sinceAnswer >= 0 && sinceAnswer <= LIFETIME_MILLIS;
+    }
+
     public boolean contains(long intention) {
         return find(intention) >= 0;
     }
@@ -143,14 +158,14 @@ public final class RefusedKeys {
         }
     }
 
-    /** It has been answered. To the others, that is a refusal too old to remember. */
+    /** It has been answered. The others are told. */
     public void remove(long intention) {
         int at = find(intention);
         if (at >= 0) {
             boolean withheld = (entries[at] & TRUSTED) != 0 && trust.holds();
             entries[at] = 0;
             if (!withheld) {
-                others.refused(intention, false, -2 * TimeUnit.MILLISECONDS.toNanos(LIFETIME_MILLIS));
+                others.refused(intention, false, -TimeUnit.MILLISECONDS.toNanos(ANSWER_AGE_MILLIS));
             }
         }
     }
@@ -175,10 +190,15 @@ public final class RefusedKeys {
     }
 
     private int find(long intention) {
+        int at = placeOf(intention);
+        return at >= 0 && ageMillis(entries[at], nowMillis()) <= LIFETIME_MILLIS ? at : -1;
+    }
+
+    private int placeOf(long intention) {
         int first = bucket(intention);
         for (int i = first; i < first + WAYS; i++) {
             if (matches(entries[i], intention)) {
-                return ageMillis(entries[i], nowMillis()) <= LIFETIME_MILLIS ? i : -1;
+                return i;
             }
         }
         return -1;

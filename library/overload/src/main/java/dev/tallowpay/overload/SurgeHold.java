@@ -34,12 +34,17 @@ public final class SurgeHold {
     /** Who gets the last of the allowance. */
     enum Rank {
         MARKED_FIRST,
+        BOOKED,
         UNMARKED_FIRST,
         RETRY;
 
+        boolean first() {
+            return this == MARKED_FIRST || this == UNMARKED_FIRST;
+        }
+
         /** Of the allowance's depth, for those who rank higher. */
         double keptPart() {
-            return ordinal() / 3.0;
+            return ordinal() / 4.0;
         }
     }
 
@@ -117,7 +122,7 @@ public final class SurgeHold {
     /** Says whether to pass a call on, and counts it if so. */
     boolean admits(Rank rank) {
         long now = clock.nanos();
-        if (rank != Rank.RETRY) {
+        if (rank.first()) {
             unmarkedShare += ((rank == Rank.UNMARKED_FIRST ? 1 : 0) - unmarkedShare) / UNMARKED_MEMORY;
         }
         if (unmarkedShare > HARMLESS_UNMARKED) {
@@ -135,11 +140,12 @@ public final class SurgeHold {
     /**
      * The part of the retry share to invite callers back at. An invitation that crosses a slow link is taken up late, on
      * top of those that are sent once the link is quick again. After a long silence, first attempts that waited for a connection take some of the room. And a new process has yet to learn its rates, and how many
-     * callers the last one invited.
+     * callers the last one invited. Nobody is invited whom a hold would turn away.
      */
     double invitingPart() {
         long now = clock.nanos();
-        return now - cautiousUntil < 0 || (shortfall != null && shortfall.mayBeDelay(now)) ? CAUTIOUS_PART : 1;
+        boolean cautious = now - cautiousUntil < 0 || (shortfall != null && shortfall.mayBeDelay(now));
+        return Math.min(cautious ? CAUTIOUS_PART : 1, holding(now) ? allowance.partForRetries(now) : 1);
     }
 
     /** The part of the retry share to pass on. See {@link Allowance#partOnSlowLink}. */

@@ -33,6 +33,7 @@ public final class TrafficClass {
     private final ReturnAccount stating;
     private final ReturnAccount others;
 
+    private final Polls polls;
     private int servers;
     private Pacer pacer;
     private volatile double share;
@@ -50,6 +51,7 @@ public final class TrafficClass {
         this.share = ownShare;
         this.pacer = new Pacer(clock, servers);
         this.firstAttempts = new RateMeter(clock.nanos());
+        this.polls = new Polls(clock.nanos());
         this.stating = new ReturnAccount(clock, shards);
         this.others = new ReturnAccount(clock, shards);
     }
@@ -66,6 +68,14 @@ public final class TrafficClass {
 
     ReturnAccount account(Arrival attempt) {
         return attempt.patienceNanos() > 0 ? stating : others;
+    }
+
+    Polls polls() {
+        return polls;
+    }
+
+    void unmarkedReadArrived() {
+        polls.arrived(clock.nanos(), servers);
     }
 
     public Pacer pacer() {
@@ -117,7 +127,12 @@ public final class TrafficClass {
      * One with little traffic cannot tell that from chance, and keeps the spare for them.
      */
     boolean spareIsPromised() {
-        return servers > 1 && bookedAheadNanos() > 0 && usualPerSecond() < SPARSE_RATE;
+        return bookedAheadNanos() > 0 && sparse();
+    }
+
+    /** Whether the traffic is so thinly spread that only the books keep the bound, and not the pacers. */
+    boolean sparse() {
+        return servers > 1 && usualPerSecond() < SPARSE_RATE;
     }
 
     /** Whether first attempts have stopped, and with them the pacer's income. */

@@ -38,7 +38,7 @@ final class EdgeDesk implements Desk {
     public synchronized void answered(Request request, Visit visit, double shareBelow) {
         traffic.learn(true, shareBelow);
         traffic.pacer().answered(clock.nanos() - request.arrivedAt());
-        reception.answered(request, visit);
+        reception.answered(request, visit, traffic);
     }
 
     @Override

@@ -92,7 +92,7 @@ final class FlowAdmission implements Backlog.Outlet {
         boolean first = job.visit() == Visit.FIRST;
         boolean queueing = willWait(head, false);
         WaitQueue.Offer offer = queueing ? offer(job) : WaitQueue.Offer.CANNOT_WAIT;
-        if (offer == WaitQueue.Offer.CANNOT_WAIT) {
+        if (offer == WaitQueue.Offer.CANNOT_WAIT && !(first && backlog.urgent(head.shard()))) {
             sendOrRefuse(job, !queueing && WaitQueue.isPatient(head));
         } else {
             refuseUnless(offer, job);
@@ -241,7 +241,7 @@ final class FlowAdmission implements Backlog.Outlet {
             traffic.observeAnswer(Replays.is(answer));
         }
         backlog.pathOpen(job.head().shard());
-        reception.answered(job.head(), job.visit());
+        reception.answered(job.head(), job.visit(), traffic);
         job.done().accept(new Verdict(answer, 0, null));
     }
 

@@ -80,11 +80,11 @@ class AmplificationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0, 0.5})
-    void holdsWhenEachOfManyGatewaysSeesThreeCallsASecond(double foreignShare) {
+    @CsvSource({"0,1", "0.5,1", "0.5,5", "0.5,11"})
+    void holdsWhenEachOfManyGatewaysSeesThreeCallsASecond(double foreignShare, int seed) {
         var load = new Load(160, 480, 30, foreignShare, 40);
 
-        Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 160, CALM_S, CALM_S + 4)), 1);
+        Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 160, CALM_S, CALM_S + 4)), seed);
 
         assertThat(figures.finished()).isGreaterThan(0.9);
     }

@@ -104,6 +104,7 @@ final class Shop {
         private final double mostPatienceS;
         private final long merchant;
         private final List<Checkout> checkouts = new ArrayList<>();
+        private long[] reads = {};
 
         /** @param merchant the one whom they all pay, or 0 */
         Crowd(
@@ -118,6 +119,12 @@ final class Shop {
             this.mostPatienceS = mostPatienceS;
             this.merchant = merchant;
             arrive();
+        }
+
+        /** In place of checkouts, they ask the same few reads again and again, and give each up after 7 s. */
+        Crowd polling(int distinctReads) {
+            reads = random.longs(distinctReads).toArray();
+            return this;
         }
 
         private void arrive() {
@@ -159,7 +166,7 @@ final class Shop {
         }
 
         private final class Checkout {
-            final long key = random.nextLong();
+            final long key = reads.length == 0 ? random.nextLong() : reads[random.nextInt(reads.length)];
             final long began = bench.nanos();
             final long patience =
                     (long) (SECOND * (leastPatienceS + random.nextDouble() * (mostPatienceS - leastPatienceS)));
@@ -179,7 +186,7 @@ final class Shop {
                         Flow.PAYMENT,
                         Math.floorMod(key, shards),
                         key,
-                        true,
+                        reads.length == 0,
                         false,
                         Long.rotateLeft(key, 32),
                         now,
@@ -210,7 +217,10 @@ final class Shop {
                                 ? ours.dueAt()
                                 : Long.MAX_VALUE;
                     case STOCK -> attempts <= 3 ? now + Math.ceilDiv(hint, SECOND) * SECOND : Long.MAX_VALUE;
-                    case RUDE -> now + SECOND;
+                    case RUDE ->
+                        reads.length == 0
+                                ? now + SECOND
+                                : attempts <= 3 ? now + (SECOND << (attempts - 1)) : Long.MAX_VALUE;
                 };
                 if (next < began + patience) {
                     bench.at(next, this::send);

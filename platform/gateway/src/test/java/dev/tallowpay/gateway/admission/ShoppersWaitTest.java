@@ -106,6 +106,17 @@ class ShoppersWaitTest {
         assertThat(shoppers.finished(10 + stallS, 45)).isGreaterThan(0.99);
     }
 
+    @Test
+    void whoeverWasLetWaitIsServedThoughThePathComesBackSlow() {
+        Shop shop = shop(2, 2, RATE);
+        Crowd waiting = shop.new Crowd(Manner.WAITING, _ -> RATE / 3, 12, 12, 0);
+        shop.crowd(Manner.BRIEF, t -> t < 19 ? 2 * RATE / 3 : 2 * RATE);
+        shop.backend.freeze(2, 10, 19);
+        run(shop, 60);
+
+        assertThat(waiting.finished(10, 11)).isGreaterThan(0.99);
+    }
+
     @ParameterizedTest
     @EnumSource(Manner.class)
     void oneStalledShardCostsTheOthersNothing(Manner manner) {
@@ -138,6 +149,20 @@ class ShoppersWaitTest {
         run(shop, 50);
 
         assertThat(shoppers.firstTime(15, 35)).isGreaterThan(0.999);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RUDE,2,100,2", "RUDE,2,20000,2", "RUDE,8,1000,2", "STOCK,2,1000,2", "STOCK,8,20000,1"})
+    void pollsThatLookLikeTheirOwnRetriesNeitherStarveNorPassTheBound(
+            Manner manner, int gateways, int distinctReads, int laterGrowth) {
+        Shop shop = shop(gateways, 2, RATE);
+        Crowd polls = shop.crowd(manner, t -> t < 1 ? 0 : RATE / 2 * (t < 50 ? 1 : laterGrowth))
+                .polling(distinctReads);
+        shop.backend.freeze(2, 10, 14);
+        run(shop, 70);
+
+        assertThat(shop.backend.stored.perSecond(14, 18)).isGreaterThan(0.9 * RATE / 2);
+        assertThat(polls.firstTime(62, 68)).isGreaterThan(0.99);
     }
 
     @Test

@@ -32,8 +32,8 @@ final class BackgroundThreads {
     /** How the kernel's names for them begin. */
     private static final List<String> ALWAYS = List.of("C2 Compiler", "rocksdb:");
 
-    /** The second is started by the first, and so inherits its CPUs. */
-    private static final List<String> APPLYING = List.of("apply", "flush");
+    /** The second is started by the first, and so inherits its CPUs. The third reads ahead for the first. */
+    private static final List<String> APPLYING = List.of("apply", "flush", "cache-loader");
 
     /** Room for 8,192 CPUs, the most that Linux can be built for. */
     private static final int MASK_WORDS = 128;

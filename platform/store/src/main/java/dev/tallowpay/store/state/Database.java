@@ -4,6 +4,7 @@ import dev.tallowpay.store.state.WriteBuffer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -86,8 +87,31 @@ final class Database implements AutoCloseable {
         return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.value()));
     }
 
-    boolean scanUncached(byte[] prefix, Visitor visitor) {
-        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.visit(rows.key(), rows.value()));
+    /** For each of these prefixes, which are in order. One iterator serves all, so that no index block is read twice. */
+    void scanUncached(List<byte[]> prefixes, Visitor visitor) {
+        try (ReadOptions options = new ReadOptions().setFillCache(false);
+                RocksIterator rows = db.newIterator(options)) {
+            rows.seekToFirst();
+            for (byte[] prefix : prefixes) {
+                byte[] end = StorageKeys.endOf(prefix);
+                // Seeking backwards would pass over the same deleted keys again.
+                if (isBefore(rows, prefix)) {
+                    rows.seek(prefix);
+                }
+                for (; isBefore(rows, end); rows.next()) {
+                    if (!visitor.visit(rows.key(), rows.value())) {
+                        return;
+                    }
+                }
+            }
+            rows.status();
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot scan", e);
+        }
+    }
+
+    private static boolean isBefore(RocksIterator rows, byte[] key) {
+        return rows.isValid() && Arrays.compareUnsigned(rows.key(), key) < 0;
     }
 
     private boolean walk(byte[] from, byte[] until, boolean cached, Predicate<RocksIterator> visitor) {

@@ -103,15 +103,14 @@ public final class SavedState implements AutoCloseable {
                 visitor.accept(owner, balance);
             }
         });
-        own.stream()
-                .forEach(slot -> database.scanUncached(StorageKeys.headsOf(slot), (key, value) -> {
-                    HeadRecord head = Records.parse(HeadRecord.parser(), value);
-                    if ((head.getTotalsPresent() & 1) != 0) {
-                        String owner = StorageKeys.ownerName(key);
-                        visitor.accept(owner, accounts.find(key).balance());
-                    }
-                    return true;
-                }));
+        database.scanUncached(own.stream().mapToObj(StorageKeys::headsOf).toList(), (key, value) -> {
+            HeadRecord head = Records.parse(HeadRecord.parser(), value);
+            if ((head.getTotalsPresent() & 1) != 0) {
+                String owner = StorageKeys.ownerName(key);
+                visitor.accept(owner, accounts.find(key).balance());
+            }
+            return true;
+        });
     }
 
     /** Visits the amounts that this shard has sent to another, and that the other does not recollect. */

@@ -1,14 +1,16 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Placement;
+import java.util.stream.IntStream;
 
 /** Every owner's head, for their cache. */
 record StoredHeads(Database database) implements CacheLoader.Source {
     @Override
     public void giveTo(Visitor visitor) {
-        boolean wantsMore = true;
-        for (int slot = 0; slot < Placement.SLOTS && wantsMore; slot++) {
-            wantsMore = database.scanUncached(StorageKeys.headsOf(slot), visitor);
-        }
+        database.scanUncached(
+                IntStream.range(0, Placement.SLOTS)
+                        .mapToObj(StorageKeys::headsOf)
+                        .toList(),
+                visitor);
     }
 }

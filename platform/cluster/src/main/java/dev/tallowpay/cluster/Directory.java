@@ -2,12 +2,10 @@ package dev.tallowpay.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Roster;
-import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,11 +70,6 @@ public final class Directory {
                 return next;
             }
         }
-    }
-
-    /** Publishes which shard holds which slots, in the store's own encoding. */
-    public void publishSlots(byte[] moves) {
-        change(map -> map.with(new SlotTable(map.slots().foundingShards(), ByteString.copyFrom(moves))));
     }
 
     /** Hands the map to these nodes, for one that has no link open would not hear of it until it had. */

@@ -126,8 +126,9 @@ final class Readiness {
     }
 
     private List<String> oneCallerForEachShard() {
-        Placement placement = new Placement(cluster.topology().shards());
+        Placement placement = Placement.of(cluster.slotTable());
         return IntStream.range(0, placement.shards())
+                .filter(shard -> !placement.slotsOf(shard).isEmpty())
                 .mapToObj(shard -> IntStream.iterate(0, n -> n + 1)
                         .mapToObj(n -> "operator:readiness-" + n)
                         .filter(caller -> placement.shardOf(caller) == shard)

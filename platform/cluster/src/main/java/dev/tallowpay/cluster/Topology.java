@@ -52,6 +52,10 @@ public record Topology(
         return tier(Tier.STORE).nodes() / Roster.REPLICAS;
     }
 
+    public Topology withShards(int shards) {
+        return withTier(Tier.STORE, tier(Tier.STORE).withNodes(shards * Roster.REPLICAS, 0));
+    }
+
     public Topology withTier(Tier tier, TierPlan plan) {
         Map<Tier, TierPlan> changed = new EnumMap<>(tiers);
         changed.put(tier, plan);

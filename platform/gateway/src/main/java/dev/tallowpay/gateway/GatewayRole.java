@@ -9,11 +9,13 @@ import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
+import dev.tallowpay.store.api.Placement;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
@@ -25,10 +27,12 @@ public final class GatewayRole implements Role {
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
         Loop home = node.loop();
         ApiMetrics metrics = new ApiMetrics(node.metrics());
-        int shards = node.roster().shards();
+        // It chooses only the call's queue and subset. The inner tiers find the slot, however old this is.
+        var placement = new AtomicReference<>(Placement.of(node.roster().slots()));
+        node.onRoster(roster -> placement.set(Placement.of(roster.slots())));
         Function<Loop, RequestHandler> apis = loop -> {
             EdgeLink link = loop.equals(home) ? EdgeLink.direct(edge, home) : EdgeLink.across(edge, loop, home);
-            return new Api(settings.tokenKeys(), shards, link, loop.roughClock(), metrics);
+            return new Api(settings.tokenKeys(), placement::get, link, loop.roughClock(), metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
         edge.whenReady(() -> listen(node, settings.address()));

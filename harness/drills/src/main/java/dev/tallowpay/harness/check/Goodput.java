@@ -5,6 +5,7 @@ import dev.tallowpay.harness.check.Timeline.Count;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,15 @@ final class Goodput {
     private static Return at(int step, Spell fault, boolean seen) {
         long atUs = Math.max(fault.overUs(), step * Timeline.STEP_US);
         return new Return(atUs, atUs - fault.overUs(), seen);
+    }
+
+    /** Null if no window had arrivals. */
+    static @Nullable Double worstShare(Steps good, Steps organic) {
+        return IntStream.rangeClosed(0, good.size() - WINDOW)
+                .filter(step -> organic.sum(step, step + WINDOW) > 0)
+                .mapToObj(step -> (double) good.sum(step, step + WINDOW) / organic.sum(step, step + WINDOW))
+                .min(Double::compare)
+                .orElse(null);
     }
 
     /** The return of the slowest of several measures. */

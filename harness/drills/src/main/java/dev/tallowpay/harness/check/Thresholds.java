@@ -3,6 +3,7 @@ package dev.tallowpay.harness.check;
 import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Slice.Choice;
 import dev.tallowpay.harness.check.Slice.Window;
+import dev.tallowpay.harness.check.Timeline.Count;
 import dev.tallowpay.harness.history.Kind;
 import dev.tallowpay.harness.history.Threshold;
 import java.math.BigDecimal;
@@ -75,6 +76,8 @@ final class Thresholds {
             case RECOVERY_S -> slowest(threshold, FaultResult::recoveryS);
             case FIRST_ATTEMPT_RECOVERY_S -> slowest(threshold, FaultResult::firstAttemptRecoveryS);
             case LATENCY_RECOVERY_S -> slowest(threshold, FaultResult::latencyRecoveryS);
+            case WORST_SECOND_SHARE ->
+                Goodput.worstShare(tally.timeline.of(Count.GOOD), tally.timeline.of(Count.ORGANIC));
             case RESTARTS, SCALING_MOVES ->
                 observed(threshold).boxed().reduce(Double::sum).orElse(null);
             case MEMORY_GROWTH, SETTLEMENT_LAG_S -> most(observed(threshold));

@@ -44,7 +44,7 @@ public record Chaos(Duration at, Duration length, int faults, Set<FaultKind> kin
                     target(tier, kind, random),
                     at.plusMillis(start),
                     Optional.of(Duration.ofMillis(lasts)),
-                    new Severity(oneOf(DELAYS, random), oneOf(STEPS, random), Severity.DEFAULT.cpuShare()),
+                    new Severity(oneOf(DELAYS, random), oneOf(STEPS, random), Severity.DEFAULT.cpuShare(), 0),
                     new Link(Link.EVERYONE.nodes(), true, oneOf(List.of(Direction.values()), random)),
                     false));
         }

@@ -18,13 +18,15 @@ public enum FaultKind {
     DROP(Layer.NETWORK),
     RESET(Layer.NETWORK),
     DELAY(Layer.NETWORK),
-    HOLD(Layer.NETWORK);
+    HOLD(Layer.NETWORK),
+    GROWTH(Layer.SHAPE);
 
     /** Only store nodes have a disk. */
     public enum Layer {
         PROCESS,
         DISK,
-        NETWORK
+        NETWORK,
+        SHAPE
     }
 
     private final Layer layer;

@@ -27,9 +27,10 @@ public record FaultPlan(
      *
      * @param delay added to each sync or each packet
      * @param cpuShare the share of the time in which a starved process may run
+     * @param groups that the store grows to
      */
-    public record Severity(Duration delay, Duration clockStep, double cpuShare) {
-        public static final Severity DEFAULT = new Severity(Duration.ofMillis(200), Duration.ofMinutes(10), 0.1);
+    public record Severity(Duration delay, Duration clockStep, double cpuShare, int groups) {
+        public static final Severity DEFAULT = new Severity(Duration.ofMillis(200), Duration.ofMinutes(10), 0.1, 0);
     }
 
     /** As seen from the target. */

@@ -6,6 +6,7 @@ import dev.tallowpay.cluster.Slot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Inflicts one fault of any kind on this machine's nodes. */
@@ -40,7 +41,7 @@ public final class Injector {
     }
 
     /** Returns when the fault has been undone. */
-    Evidence inflict(FaultPlan plan, List<Slot> nodes, long seed, Lifetime lifetime)
+    Evidence inflict(FaultPlan plan, List<Slot> nodes, long seed, Lifetime lifetime, Consumer<String> notes)
             throws IOException, InterruptedException {
         FaultPlan.Severity severity = plan.severity();
         return switch (plan.kind()) {
@@ -55,6 +56,7 @@ public final class Injector {
             case POWER_LOSS -> disks.powerLoss(nodes, seed, lifetime);
             case EMPTY_DISK -> disks.emptyDisk(nodes, lifetime);
             case OLD_DISK -> disks.oldDisk(nodes, lifetime);
+            case GROWTH -> Growing.grow(fleet, severity.groups(), lifetime, notes);
             case DROP, RESET, DELAY, HOLD -> requireNonNull(links).inflict(plan, nodes, seed, lifetime);
         };
     }

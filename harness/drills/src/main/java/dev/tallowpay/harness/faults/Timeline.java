@@ -113,8 +113,8 @@ public final class Timeline {
         awaitTime(plan.at());
         notes.accept("%s: %s on %s".formatted(plan.id(), plan.kind().label(), names(nodes)));
         double startS = nowS();
-        Evidence evidence =
-                injector.inflict(plan, nodes, seed, new Lifetime(plan.length().orElse(Lifetime.FOREVER), runEnded));
+        Evidence evidence = injector.inflict(
+                plan, nodes, seed, new Lifetime(plan.length().orElse(Lifetime.FOREVER), runEnded), notes);
         spells.add(spell(plan, nodes, startS, plan.length().isPresent() ? nowS() : null));
         notes.accept("%s: over; %s".formatted(plan.id(), evidence.text()));
         if (!evidence.tookHold()) {

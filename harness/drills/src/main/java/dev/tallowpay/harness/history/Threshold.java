@@ -51,6 +51,8 @@ public record Threshold(
         FIRST_ATTEMPT_RECOVERY_S,
         /** Likewise, until 95% of new checkouts stay under 250 ms. */
         LATENCY_RECOVERY_S,
+        /** The least that good answers over arrivals were in any 1 s window of the run. */
+        WORST_SECOND_SHARE,
         /** Healthy nodes that the supervisor restarted. Like the next three, it is for the whole run. */
         RESTARTS,
         /** Times that the autoscaler resized a tier. */

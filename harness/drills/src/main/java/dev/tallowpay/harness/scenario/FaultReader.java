@@ -1,6 +1,7 @@
 package dev.tallowpay.harness.scenario;
 
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.yaml.YamlMap;
 import dev.tallowpay.cluster.yaml.YamlValue;
 import dev.tallowpay.harness.faults.Chaos;
@@ -26,19 +27,25 @@ import java.util.stream.IntStream;
 /** Reads the {@code faults} and {@code chaos} sections of a scenario. */
 final class FaultReader {
     private static final String PERMANENT = "ever";
+    private static final int MOST_GROUPS = 100;
     private static final Duration SHORTEST = Duration.ofMillis(10);
 
     /** Keeps the second storm of one seed from being the first of the next. */
     private static final long SEED_STRIDE = 1L << 32;
 
-    private final TargetReader targets;
-    private final List<Slot> slots;
+    private final Topology topology;
     private final boolean severalMachines;
     private final Set<String> ids = new HashSet<>();
 
-    FaultReader(List<Slot> slots, boolean severalMachines) {
+    /** With those that a growth adds, for the faults that are listed after it. */
+    private List<Slot> slots;
+
+    private TargetReader targets;
+
+    FaultReader(Topology topology, boolean severalMachines) {
+        this.topology = topology;
+        this.slots = topology.slots();
         this.targets = new TargetReader(slots, severalMachines);
-        this.slots = slots;
         this.severalMachines = severalMachines;
     }
 
@@ -60,11 +67,23 @@ final class FaultReader {
 
     private List<FaultPlan> fault(YamlValue value) {
         YamlMap map = value.asMap(
-                "id", "kind", "target", "at", "for", "repeat", "delay", "step", "cpu", "peer", "direction", "external");
+                "id",
+                "kind",
+                "target",
+                "at",
+                "for",
+                "repeat",
+                "delay",
+                "step",
+                "cpu",
+                "groups",
+                "peer",
+                "direction",
+                "external");
         boolean external = map.optional("external").map(YamlValue::asBoolean).orElse(false);
         FaultKind kind = external ? map.required("kind").asEnum(FaultKind.class) : kind(map.required("kind"));
         String id = unique(map, map.optional("id").map(YamlValue::asString).orElse(kind.label()));
-        Target target = targets.read(map.required("target"));
+        Target target = kind == FaultKind.GROWTH ? growth(map) : targets.read(map.required("target"));
         if (!external
                 && kind.layer() == Layer.DISK
                 && target.candidates(slots).stream().anyMatch(slot -> slot.tier() != Tier.STORE)) {
@@ -88,9 +107,18 @@ final class FaultReader {
                 .toList();
     }
 
+    private Target growth(YamlMap map) {
+        only(map, "target", FaultKind.GROWTH, false);
+        only(map, "repeat", FaultKind.GROWTH, false);
+        slots = topology.withShards(map.required("groups").asInt(topology.shards() + 1, MOST_GROUPS))
+                .slots();
+        targets = new TargetReader(slots, severalMachines);
+        return Target.of(Tier.STORE, Set.of(), Target.Role.ANY, Target.Pick.ALL);
+    }
+
     private List<FaultPlan> storm(YamlValue value, int position, long runSeed) {
         YamlMap map = value.asMap("id", "seed", "at", "for", "faults", "kinds");
-        Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
+        Set<FaultKind> kinds = EnumSet.complementOf(EnumSet.of(FaultKind.GROWTH));
         kinds.removeIf(kind -> severalMachines && kind.layer() == Layer.NETWORK);
         if (map.has("kinds")) {
             kinds.retainAll(
@@ -156,7 +184,10 @@ final class FaultReader {
                         .orElse(Severity.DEFAULT.clockStep()),
                 only(map, "cpu", kind, kind == FaultKind.CPU_STARVATION)
                         .map(share -> share.asDouble(0.01, 0.95))
-                        .orElse(Severity.DEFAULT.cpuShare()));
+                        .orElse(Severity.DEFAULT.cpuShare()),
+                only(map, "groups", kind, kind == FaultKind.GROWTH)
+                        .map(groups -> groups.asInt(2, MOST_GROUPS))
+                        .orElse(0));
     }
 
     private static Duration step(YamlValue value) {

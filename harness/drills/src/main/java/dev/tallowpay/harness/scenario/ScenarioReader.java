@@ -3,7 +3,6 @@ package dev.tallowpay.harness.scenario;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.cluster.InputException;
-import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.TierPlan;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.yaml.Yaml;
@@ -53,6 +52,7 @@ public final class ScenarioReader {
             "store-failover",
             "power-loss",
             "rebuild",
+            "growth",
             "partition",
             "zone-loss",
             "cold-restart",
@@ -103,8 +103,7 @@ public final class ScenarioReader {
             throws IOException {
         YamlMap root = sections(document(nameOrFile));
         Topology topology = adjusted(chosen != null ? chosen : topology(root), root, severalMachines);
-        List<Slot> slots = topology.slots();
-        List<FaultPlan> faults = new FaultReader(slots, severalMachines).read(root, seed);
+        List<FaultPlan> faults = new FaultReader(topology, severalMachines).read(root, seed);
         Duration duration = duration(root, faults);
         Rates nominal = Rates.nominal();
         Workload workload = new WorkloadReader(nominal).read(root, seed, duration);

@@ -72,7 +72,7 @@ final class ThresholdReader {
         List<String> ignored = switch (metric) {
             case RECOVERY_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
                 List.of("stream", "population", "kind", "from", "to");
-            case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S ->
+            case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S, WORST_SECOND_SHARE ->
                 List.of("stream", "population", "kind", "from", "to", "during");
             default -> List.of();
         };

@@ -9,6 +9,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Planner;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.grow.Growth;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
@@ -58,6 +59,7 @@ public final class Reshaping {
                 .distinct()
                 .toList());
         new Departures(cluster, progress).await();
+        new Growth(cluster, progress).run();
 
         if (Stream.of(Tier.values())
                 .anyMatch(tier -> !before.tier(tier)

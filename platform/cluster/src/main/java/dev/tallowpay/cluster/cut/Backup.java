@@ -50,13 +50,15 @@ public final class Backup {
     public static Result take(Cluster cluster, Path out) throws IOException {
         try (BackupFolder folder = BackupFolder.forWriting(out, cluster.id())) {
             AtomicLong fetchedBytes = new AtomicLong();
+            // Before the cut, so that the restored map never has a slot further on than the restored data.
+            Blueprint blueprint = Blueprint.of(cluster);
             return Cuts.with(cluster, lastSources(folder), cut -> {
                 Backup backup = new Backup(cut, folder.blobs(), fetchedBytes);
                 Contents contents = new Contents(
                         Contents.VERSION,
                         cut.id(),
                         cut.began().toString(),
-                        Blueprint.of(cluster),
+                        blueprint,
                         Shards.each(cut.shards(), backup::copy));
                 folder.commit(contents);
                 return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +44,10 @@ public final class Api implements RequestHandler {
     private final AtomicBoolean shed = new AtomicBoolean();
     private boolean draining;
 
-    public Api(TokenKeys keys, int shards, EdgeLink edge, Clock clock, ApiMetrics metrics) {
+    public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
         this.edge = edge;
         this.clock = clock;
-        this.attempts = new AttemptReader(keys, new Placement(shards), clock, random);
+        this.attempts = new AttemptReader(keys, placement, clock, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
     }

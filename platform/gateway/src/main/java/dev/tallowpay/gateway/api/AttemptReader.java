@@ -18,6 +18,7 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
 import io.netty.util.AsciiString;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,14 @@ final class AttemptReader {
 
     private final TokenVerifier tokens;
     private final Hashes hashes;
-    private final Placement placement;
+    private final Supplier<Placement> placement;
     private final RandomGenerator random;
     private final Clock clock;
     private final FieldWriter writer = new FieldWriter();
     private long epochReadAt;
     private long epochMillis = System.currentTimeMillis();
 
-    AttemptReader(TokenKeys keys, Placement placement, Clock clock, RandomGenerator random) {
+    AttemptReader(TokenKeys keys, Supplier<Placement> placement, Clock clock, RandomGenerator random) {
         this.clock = clock;
         this.epochReadAt = clock.nanos();
         this.tokens = new TokenVerifier(keys);
@@ -65,7 +66,7 @@ final class AttemptReader {
         long caller = hashes.of(subject);
         Head head = new Head(
                 route.flow,
-                placement.shardOf(subject),
+                placement.get().shardOf(subject),
                 key != null
                         ? Hashes.extend(caller, key)
                         : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body()),

@@ -20,6 +20,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
+import dev.tallowpay.store.api.Placement;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 
 /** How little of a request the API and the real edge read in order to refuse it. A garbled body shows which they did. */
 class EarlyRefusalTest {
+    private static final Placement PLACEMENT = new Placement(1);
     private static final long MILLI = SECOND / 1_000;
     private static final Call GARBLED = Call.checkout("garbled").body("{");
     private static final Call FORGED = Call.checkout("forged").set("authorization", "Bearer a.b." + "c".repeat(43));
@@ -46,7 +48,7 @@ class EarlyRefusalTest {
     };
     private final Api api = new Api(
             TokenKeys.of(Call.TOKEN_KEY),
-            1,
+            () -> PLACEMENT,
             EdgeLink.direct(bench.edge(0), reader),
             bench::nanos,
             new ApiMetrics(new PrometheusRegistry()));

@@ -16,6 +16,7 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.Placement;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The API in simulated time, at 20,000 requests a second. Every tenth is a bystander's checkout. */
 class CrowdsTest {
+    private static final Placement PLACEMENT = new Placement(1);
     private static final long GAP_NANOS = 50_000;
     private static final int IN_HALF_A_SECOND = 10_000;
     private static final Verdict UNFAIR = new Verdict(new Reply.Refused(Cause.UNFAIR), 1, null);
@@ -88,7 +90,7 @@ class CrowdsTest {
 
     private final Api api = new Api(
             TokenKeys.of(Call.TOKEN_KEY),
-            1,
+            () -> PLACEMENT,
             EdgeLink.direct(edge, lenderOfALoop.loop()),
             () -> now,
             new ApiMetrics(new PrometheusRegistry()));

@@ -18,6 +18,7 @@ import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.rpc.sim.VirtualLoop;
 import dev.tallowpay.rpc.sim.VirtualTime;
+import dev.tallowpay.store.api.Placement;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.math.BigInteger;
@@ -35,6 +36,7 @@ import net.jqwik.api.constraints.NumericChars;
 import net.jqwik.api.constraints.StringLength;
 
 class ParserPropertiesTest {
+    private static final Placement PLACEMENT = new Placement(4);
     private static final List<Call> SEEDS = List.of(
             Call.checkout("\"k\\\\1\"")
                     .set("traceparent", "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01")
@@ -54,7 +56,7 @@ class ParserPropertiesTest {
     private final List<Attempt> attempts = new ArrayList<>();
     private final Api api = new Api(
             TokenKeys.of(Call.TOKEN_KEY),
-            4,
+            () -> PLACEMENT,
             EdgeLink.direct(
                     (attempt, done) -> {
                         attempts.add(attempt);

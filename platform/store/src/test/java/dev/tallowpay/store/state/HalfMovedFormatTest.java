@@ -1,0 +1,106 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.once;
+import static dev.tallowpay.store.state.Build.transfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Advance;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Two states of format 3 in the middle of a move, and a grant that is only in the target's log. If this fails, the change would
+ * strand existing data. It needs a new format version, not a new sample.
+ */
+class HalfMovedFormatTest {
+    private static final String SAMPLE = "src/test/resources/format-3.zip";
+    private static final String GRANT = "grant";
+    private static final int PAYERS = 100;
+
+    @Test
+    void aMoveThatWasStoredHalfDoneEnds(@TempDir Path dir) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of(SAMPLE))) {
+            copy(zip.getPath("/"), dir);
+        }
+        try (Replica source = new Replica(dir.resolve("0"), 0, 1);
+                Replica target = new Replica(dir.resolve("1"), 1, 1)) {
+            StoreRequest grant = StoreRequest.parseFrom(Files.readAllBytes(dir.resolve(GRANT)));
+            ShipmentReceipt receipt = target.ask(grant).getShipmentReceipt();
+            assertThat(receipt.getTaken()).isTrue();
+            for (StoreRequest next = advance(source, receipt);
+                    next.getShipment().getCopy() != 0; ) {
+                next = advance(source, target.ask(next).getShipmentReceipt());
+            }
+            for (int i = 0; i < PAYERS; i++) {
+                assertThat(target.balance(payer(i))).isEqualTo(-3L * i);
+                assertThat(target.decide(lookUpKey(payer(i), "late")).getState())
+                        .isEqualTo(Decision.State.APPLIED);
+                assertThat(source.ask(lookUpKey(payer(i), "late")).hasNotHere()).isTrue();
+            }
+        }
+    }
+
+    /** Wrote the sample. The argument is an empty folder to work in. */
+    public static void main(String[] args) throws IOException {
+        Path dir = Path.of(args[0]);
+        try (Replica source = new Replica(dir.resolve("0"), 0, 1);
+                Replica target = new Replica(dir.resolve("1"), 1, 1)) {
+            Slots slots = Slots.of(IntStream.range(0, PAYERS).map(i -> Placement.slotOf(payer(i))));
+            source.ask(StoreRequest.newBuilder()
+                    .setGive(Move.newBuilder().setTarget(1).setSlots(slots.toBytes()))
+                    .build());
+            IntStream.range(0, PAYERS).forEach(i -> source.decide(transfer(payer(i), once("early"), "payee", i)));
+            StoreRequest next = advance(source, ShipmentReceipt.getDefaultInstance());
+            while (!next.getShipment().getCaughtUp()) {
+                next = advance(source, target.ask(next).getShipmentReceipt());
+            }
+            IntStream.range(0, PAYERS).forEach(i -> source.decide(transfer(payer(i), once("late"), "payee", 2L * i)));
+            Files.write(
+                    dir.resolve(GRANT),
+                    advance(source, target.ask(next).getShipmentReceipt()).toByteArray());
+        }
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of(SAMPLE), Map.of("create", true))) {
+            copy(dir, zip.getPath("/"));
+        }
+    }
+
+    private static StoreRequest advance(Replica source, ShipmentReceipt receipt) {
+        StoreResponse answer = source.ask(StoreRequest.newBuilder()
+                .setAdvance(Advance.newBuilder().setReceipt(receipt))
+                .build());
+        return StoreRequest.newBuilder().setShipment(answer.getShipment()).build();
+    }
+
+    private static String payer(int number) {
+        return "shopper:s" + number;
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.find(
+                from,
+                3,
+                (file, about) -> about.isRegularFile() && !file.toString().matches(".*/(LOG|OPTIONS).*"))) {
+            for (Path file : paths.toList()) {
+                Path copy = to.resolve(from.relativize(file).toString());
+                Files.createDirectories(copy.getParent());
+                Files.copy(file, copy);
+            }
+        }
+    }
+}

@@ -1,18 +1,18 @@
 """A cluster, as far as cluster.json, the admin ports and the documented commands show it."""
 
 import json
-import os
 import signal
 import subprocess
 import time
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from audit.command import Command
+from audit.processes import alive, kill, send, working_in
 from audit.record import Json
 
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -70,22 +70,6 @@ def shell(*command: str | Path, stdin: str = "") -> str:
     if done.returncode:
         raise Void(f"{' '.join(map(str, command))}: {done.stdout}{done.stderr}")
     return done.stdout
-
-
-def alive(pid: int) -> bool:
-    """A process has let go of its files only once all of its threads are gone."""
-    process = Path(f"/proc/{pid}")
-    try:
-        zombie = "\nState:\tZ" in (process / "status").read_text()
-        return not zombie or len(os.listdir(process / "task")) > 1
-    except OSError:
-        return False
-
-
-def _send(pids: list[int], number: signal.Signals) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 class Listing:
@@ -182,19 +166,21 @@ class Cluster(Listing):
         return node.name in self.pids and alive(self.pid(node))
 
     def signal(self, nodes: list[Node], number: signal.Signals) -> None:
-        _send([self.pid(node) for node in nodes if self.running(node)], number)
+        send([self.pid(node) for node in nodes if self.running(node)], number)
 
     @contextmanager
     def frozen(self, nodes: list[Node]) -> Iterator[None]:
         """Wakes the same processes, even if others have taken their names meanwhile."""
         pids = list(map(self.pid, nodes))
-        _send(pids, signal.SIGSTOP)
+        send(pids, signal.SIGSTOP)
         try:
             yield
         finally:
-            _send(pids, signal.SIGCONT)
+            send(pids, signal.SIGCONT)
 
     def kill(self, nodes: list[Node]) -> None:
-        self.signal(nodes, signal.SIGKILL)
-        while any(map(self.running, nodes)):
-            time.sleep(0.01)
+        kill([self.pid(node) for node in nodes if self.running(node)])
+
+    def processes(self) -> list[int]:
+        """Also those of nodes that are not listed yet, or no longer."""
+        return working_in(self.root)

@@ -14,6 +14,7 @@ from audit.faults.rounds import ROUNDS
 from audit.faults.stage import Stage
 from audit.fleet import Fleet
 from audit.goodput import HOLD_S, RECOVERY_LIMIT_S, Goodput
+from audit.processes import kill
 from audit.record import Clock, write_lines
 from audit.restored import restore
 from audit.traffic import Load, Traffic
@@ -70,7 +71,7 @@ class Conductor:
             self._cluster.up()
             self._under_load(stage)
         finally:
-            self._cluster.kill(self._cluster.nodes)
+            kill(self._cluster.processes())
             for folder in self._cluster.folders:
                 shutil.copytree(folder / "logs", self._plan.out / "logs" / folder.name)
         for backup in stage.backups:

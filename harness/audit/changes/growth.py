@@ -138,11 +138,7 @@ def storm_in_growth(stage: Stage) -> None:
 
 
 def blackout_in_growth(stage: Stage) -> None:
-    def strike(command: Command) -> None:
-        stage.cut_power(stage.cluster.nodes, stage.disks, command)
-        stage.cluster.up()
-
-    _Growth(stage).play(strike)
+    _Growth(stage).play(stage.black_out)
 
 
 def lost_disks_in_growth(stage: Stage) -> None:

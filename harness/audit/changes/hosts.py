@@ -6,11 +6,12 @@ import time
 
 from audit.changes.apply import Harm, apply, check_books, follow
 from audit.changes.seats import replace_frozen
-from audit.cluster import Failure, Node, alive
+from audit.cluster import Failure, Node
 from audit.command import Command
 from audit.faults.stage import Stage
 from audit.fleet import Fleet, host_line
 from audit.goodput import RECOVERY_LIMIT_S
+from audit.processes import alive
 from audit.record import CHANGE
 
 COLD_START_S = 15
@@ -93,11 +94,9 @@ def crashes_in_a_move(stage: Stage) -> None:
 
 
 def blackout_in_a_move(stage: Stage) -> None:
-    fleet = _fleet(stage)
-
     def cut_power(command: Command) -> None:
         if _newcomer(stage, command):
-            stage.cut_power(fleet.nodes, stage.disks, command)
+            stage.black_out(command)
 
     _swap(stage, cut_power)
 

@@ -15,6 +15,7 @@ from audit.command import Command
 from audit.faults import folders
 from audit.faults.disks import Disk
 from audit.faults.network import Network
+from audit.processes import kill, send
 from audit.record import GATEWAYS, Clock, Fault
 from audit.restored import Backup
 
@@ -116,17 +117,28 @@ class Stage:
         with self.down("crash", nodes):
             time.sleep(seconds)
 
-    def cut_power(self, nodes: list[Node], disks: list[Disk], *commands: Command) -> None:
+    def cut_power(self, nodes: list[Node], disks: list[Disk]) -> None:
         with self.fault("power loss", nodes):
             self.cluster.signal(nodes, signal.SIGSTOP)
-            for command in commands:
-                command.interrupt()
             for disk in disks:
                 disk.cut_power()
             self.cluster.kill(nodes)
             for disk in disks:
                 disk.restore_power()
             self.cluster.start(nodes)
+
+    def black_out(self, command: Command) -> None:
+        """Hits a running command too, and nodes that it has launched but not yet listed."""
+        with self.fault("power loss", self.cluster.nodes):
+            command.interrupt()
+            send(pids := self.cluster.processes(), signal.SIGSTOP)
+            for disk in self.disks:
+                disk.cut_power()
+            kill(pids)
+            for disk in self.disks:
+                disk.restore_power()
+            self.keep_output(self.cluster.begin("up").wait(30))
+            self.cluster.read()
 
     def lose_disks(
         self, a: list[Node], b: list[Node], c: list[Node], backups: list[Path | None]

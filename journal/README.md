@@ -7,6 +7,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 - [One queue and one pacer](one-queue-one-pacer.md): who waits at the gateway, and what lets them through.
 - [Slots at any gateway](slots-at-any-gateway.md): a booking needs neither its gateway nor a ticket.
+- [Who must hear of a refusal](refusal-news.md): a cost that no longer grows with the fleet.
 - [Heavy callers](heavy-callers.md): a crowd gives way first, in any flow and at the gateway itself.
 - [Waiting and the collector](waiting-and-the-collector.md): why gateways use G1.
 - [Retry appointments](retry-appointments.md): booked retries against backoff and budgets. *Partly superseded by the first two entries.*

@@ -20,7 +20,7 @@ arrival, so all pages fill evenly.
 | Option | Cost | |
 |---|---|---|
 | A home gateway for each key | A look-up for every attempt that might be a retry, which is all of them, since a mark can be false. With 160 gateways these do not batch: two frames each way at 9 µs, and a round trip before the decision. | Estimated from measured frame costs; not built. |
-| **Tell every gateway, with the slot** | 12 bytes and one table write at each gateway, for refusals only. | Kept. It is still refusals times gateways, which a fleet of many hundreds would have to revisit. |
+| **Tell every gateway, with the slot** | 12 bytes and one table write at each gateway, for refusals only. | Kept. It is still refusals times gateways, and is [now left out](refusal-news.md) for callers with tickets. |
 | Tickets alone, signed with a shared secret | One HMAC | Kept as well: it covers reads, and a table that has overflowed. Stock clients do not send it. |
 
 The table holds times relative to the message, so it needs no common clock. Tickets do, but only for priority.

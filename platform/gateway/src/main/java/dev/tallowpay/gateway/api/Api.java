@@ -12,6 +12,7 @@ import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class Api implements RequestHandler {
     /** The longest that a caller can ask us to work on one attempt. */
     public static final Duration MAX_BUDGET = Duration.ofSeconds(30);
 
+    private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final byte[] OPEN_API = readOpenApi();
 
     private final EdgeLink edge;
@@ -127,8 +129,10 @@ public final class Api implements RequestHandler {
         Crowds.Crowd crowd = crowds.count(request, route.flow);
         // The edge must see and remember a caller who does not mark its retries.
         Outbound unread = number > 0 ? refusalUnread(request, route, deadline, crowd) : null;
-        if (unread != null) {
+        if (unread != null || clock.nanos() - request.readyAt() > STALE_NANOS) {
             shed.setRelease(true);
+        }
+        if (unread != null) {
             exchange.end(unread);
             return;
         }

@@ -4,7 +4,7 @@ import java.util.function.IntSupplier;
 
 /**
  * Decides, once a period, whether connections belong on helpers. CPU time alone misleads on a busy machine, where a full loop
- * gets two thirds of a core, and full helpers little more. So it also goes by whether requests are refused unread.
+ * gets two thirds of a core, and full helpers little more. So it also goes by whether requests are shed.
  */
 final class Spreading {
     /** A loop that is behind and gets less than this is starved, and would only lose by more threads. */
@@ -21,7 +21,7 @@ final class Spreading {
         this.allowedCores = allowedCores;
     }
 
-    /** @param shed whether any request was refused unread. One such period may be a backlog, which is gone before helpers could begin. */
+    /** @param shed see {@link RequestHandler#hasShed}. One such period may be a backlog, which is gone before helpers could begin. */
     boolean wanted(double load, boolean shed) {
         boolean behind = shed && shedBefore && load > STARVED_BELOW;
         shedBefore = shed;

@@ -83,14 +83,14 @@ class EarlyRefusalTest {
     }
 
     @Test
-    void ofALateBacklogTheFirstThousandsAreBookedAndTheRestDismissed() {
+    void ofALateBacklogTheFirstThousandAreBookedAndTheRestDismissed() {
         Call late = Call.checkout("k").set("attempt", "1");
         List<String> codes = IntStream.range(0, 3_000)
                 .mapToObj(i -> codeOf(late.key("k" + i), SECOND))
                 .toList();
 
-        assertThat(codes.subList(0, 2_000)).containsOnly("overloaded");
-        assertThat(codes.subList(2_000, 3_000)).containsOnly("unread");
+        assertThat(codes.subList(0, 1_000)).containsOnly("overloaded");
+        assertThat(codes.subList(1_000, 3_000)).containsOnly("unread");
         assertThat(send(late, 0).getFirst().header(Header.RETRY_TICKET)).isNotNull();
     }
 

@@ -36,19 +36,14 @@ class _Growth:
 
     def _midway(self, strike: Callable[[Command], object]) -> Harm:
         def harm(command: Command) -> None:
-            while command.running and not self._target_leads():
-                time.sleep(0.05)
-            time.sleep(self._stage.random.uniform(0.2, 1.2))
+            while command.running and "slots" not in command.output:
+                time.sleep(0.02)
+            self._cluster.read()
+            time.sleep(self._stage.random.uniform(0, 0.8))
             self._hits += command.running
             strike(command)
 
         return harm
-
-    def _target_leads(self) -> bool:
-        self._cluster.read()
-        replicas = self._cluster.group(len(self._sources))
-        leads = any(node.metric("tallowpay_store_leader") for node in replicas)
-        return leads and all(map(self._cluster.running, replicas))
 
 
 def more_groups(stage: Stage) -> None:

@@ -2,12 +2,14 @@
 
 import re
 import shlex
+import shutil
 import time
 
-from audit.changes.apply import Harm, apply, check_books, follow
+from audit.changes.apply import Harm, apply, check_books, follow, resized
 from audit.changes.seats import replace_frozen
-from audit.cluster import Failure, Node
+from audit.cluster import Failure, Node, shell
 from audit.command import Command
+from audit.faults import folders
 from audit.faults.stage import Stage
 from audit.fleet import Fleet, host_line
 from audit.goodput import RECOVERY_LIMIT_S
@@ -15,6 +17,7 @@ from audit.processes import alive
 from audit.record import CHANGE
 
 COLD_START_S = 15
+RIVALRY_S = 15
 
 
 def _fleet(stage: Stage) -> Fleet:
@@ -99,6 +102,40 @@ def blackout_in_a_move(stage: Stage) -> None:
             stage.black_out(command)
 
     _swap(stage, cut_power)
+
+
+def rival_changes(stage: Stage) -> None:
+    """Two operators ask for different shapes at once, on different hosts. Then they agree."""
+    fleet = _fleet(stage)
+
+    def compete(command: Command) -> None:
+        command.interrupt()
+        lines = []
+        for host, change in zip(fleet.hosts, ({"store": 3}, {"ledger": 1}, {"store": 3})):
+            wish = stage.scratch / f"wish-of-{host}.yaml"
+            wish.write_text(resized(fleet.topology, **change))
+            lines.append(["apply", "--dir", str(fleet.root / host), "--topology", str(wish)])
+        stage.keep_output(Command(fleet.tree, lines).wait(RIVALRY_S))
+
+    apply(stage, resized(fleet.topology, store=3, ledger=1), compete)
+
+
+def host_turned_back(stage: Stage) -> None:
+    """A host's whole folder, with its map, goes back to before a growth."""
+    fleet = _fleet(stage)
+    host, copy = stage.random.choice(fleet.hosts), stage.scratch / stage.round
+    with fleet.frozen(nodes := _on(fleet, host)), stage.fault("freeze", nodes):
+        shutil.copytree(fleet.root / host, copy)
+    apply(stage, resized(fleet.topology, store=3))
+    with stage.fault("old host", nodes := _on(fleet, host)):
+        fleet.kill(nodes)
+        folders.replace(fleet.root / host, copy)
+        shell("sync", "--file-system", fleet.root / host)
+        fleet.up()
+    apply(stage, fleet.topology)
+    for node in _on(fleet, host):
+        if node.tier == "store":
+            stage.make_lead(node)
 
 
 def missing_host(stage: Stage) -> None:

@@ -174,6 +174,8 @@ ROUNDS = {
         Round(growth.lost_disks_in_growth, changes=True),
         Round(growth.blackout_in_growth, needs="disks", changes=True),
         Round(growth.more_groups, changes=True),
+        Round(hosts.rival_changes, needs="hosts", changes=True),
+        Round(hosts.host_turned_back, needs="hosts", changes=True),
         Round(hosts.missing_host, needs="hosts", changes=True),
     )
 }

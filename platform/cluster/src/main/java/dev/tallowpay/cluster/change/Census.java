@@ -83,7 +83,7 @@ public final class Census {
     String describe(Posting node) {
         JsonNode facts = facts(node);
         String doing = !answers(node)
-                ? "not answering"
+                ? "not up"
                 : facts.path("problem")
                         .asText(facts.path("fetching_snapshot").asBoolean() ? "copying its data" : "starting");
         return "%s on %s (%s)".formatted(node.name(), node.host(), doing);

@@ -68,7 +68,7 @@ public final class Replacement {
             rebuild(holders);
             holders.forEach(this::report);
         }
-        new Departures(cluster, progress).await();
+        cluster.stopStrays(Duration.ZERO);
     }
 
     private Posting replica(String name) {

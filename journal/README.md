@@ -62,6 +62,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Our own Raft](own-raft.md): why not SOFAJRaft.
 - [The rejoin rule](rejoin-rule.md): a replica asks both peers.
 - [Membership](membership.md): voting out, moving and replacing a replica, when no disk is trusted.
+- [The cluster's map](cluster-map.md): changing nodes and hosts under load, with no agent and no master.
 - [Data identity](data-identity.md): foreign and damaged folders.
 - [Leader failure](leader-failure.md): replacing a leader only when it helps.
 - [Round spacing](round-spacing.md): batching by load. *Partly superseded by [batching](batching.md).*

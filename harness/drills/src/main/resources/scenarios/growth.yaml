@@ -2,7 +2,7 @@
 streams:
   checkouts: {mix: checkout, rate: 70%}
 faults:
-  - {kind: growth, groups: 5, at: 5s, for: 90s}
+  - {id: growth, kind: apply, nodes: {store: 15}, at: 5s, for: 90s}
 duration: 107s
 thresholds:
   - {metric: worst_second_share, min: 0.9}

@@ -52,8 +52,12 @@ public record Topology(
         return tier(Tier.STORE).nodes() / Roster.REPLICAS;
     }
 
-    public Topology withShards(int shards) {
-        return withTier(Tier.STORE, tier(Tier.STORE).withNodes(shards * Roster.REPLICAS, 0));
+    /** With so many nodes in these tiers, beside their spares. */
+    public Topology withNodes(Map<Tier, Integer> nodes) {
+        Map<Tier, TierPlan> changed = new EnumMap<>(tiers);
+        nodes.forEach((tier, count) ->
+                changed.put(tier, tier(tier).withNodes(count, tier(tier).spare())));
+        return new Topology(name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
     }
 
     public Topology withTier(Tier tier, TierPlan plan) {

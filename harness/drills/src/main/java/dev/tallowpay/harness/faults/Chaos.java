@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -44,7 +45,7 @@ public record Chaos(Duration at, Duration length, int faults, Set<FaultKind> kin
                     target(tier, kind, random),
                     at.plusMillis(start),
                     Optional.of(Duration.ofMillis(lasts)),
-                    new Severity(oneOf(DELAYS, random), oneOf(STEPS, random), Severity.DEFAULT.cpuShare(), 0),
+                    new Severity(oneOf(DELAYS, random), oneOf(STEPS, random), Severity.DEFAULT.cpuShare(), Map.of()),
                     new Link(Link.EVERYONE.nodes(), true, oneOf(List.of(Direction.values()), random)),
                     false));
         }

@@ -77,13 +77,17 @@ final class DiskFaults {
 
     Evidence emptyDisk(List<Slot> nodes, Lifetime lifetime) throws IOException, InterruptedException {
         return processFaults.crash(nodes, lifetime, () -> {
-            for (Slot node : nodes) {
-                Path data = dataDir(node);
-                Folders.delete(data);
-                Files.createDirectories(data);
-            }
+            erase(nodes);
             return ", their data deleted";
         });
+    }
+
+    void erase(List<Slot> nodes) throws IOException {
+        for (Slot node : nodes) {
+            Path data = dataDir(node);
+            Folders.delete(data);
+            Files.createDirectories(data);
+        }
     }
 
     Evidence oldDisk(List<Slot> nodes, Lifetime lifetime) throws IOException, InterruptedException {

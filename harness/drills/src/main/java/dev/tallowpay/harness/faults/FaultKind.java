@@ -19,7 +19,8 @@ public enum FaultKind {
     RESET(Layer.NETWORK),
     DELAY(Layer.NETWORK),
     HOLD(Layer.NETWORK),
-    GROWTH(Layer.SHAPE);
+    APPLY(Layer.SHAPE),
+    REPLACE(Layer.SHAPE);
 
     /** Only store nodes have a disk. */
     public enum Layer {

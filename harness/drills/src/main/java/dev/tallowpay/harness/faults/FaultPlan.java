@@ -1,8 +1,10 @@
 package dev.tallowpay.harness.faults;
 
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -27,10 +29,11 @@ public record FaultPlan(
      *
      * @param delay added to each sync or each packet
      * @param cpuShare the share of the time in which a starved process may run
-     * @param groups that the store grows to
+     * @param nodes the sizes that tiers are changed to
      */
-    public record Severity(Duration delay, Duration clockStep, double cpuShare, int groups) {
-        public static final Severity DEFAULT = new Severity(Duration.ofMillis(200), Duration.ofMinutes(10), 0.1, 0);
+    public record Severity(Duration delay, Duration clockStep, double cpuShare, Map<Tier, Integer> nodes) {
+        public static final Severity DEFAULT =
+                new Severity(Duration.ofMillis(200), Duration.ofMinutes(10), 0.1, Map.of());
     }
 
     /** As seen from the target. */

@@ -56,7 +56,12 @@ public final class Injector {
             case POWER_LOSS -> disks.powerLoss(nodes, seed, lifetime);
             case EMPTY_DISK -> disks.emptyDisk(nodes, lifetime);
             case OLD_DISK -> disks.oldDisk(nodes, lifetime);
-            case GROWTH -> Growing.grow(fleet, severity.groups(), lifetime, notes);
+            case APPLY -> Changes.apply(fleet, severity.nodes(), lifetime, notes);
+            case REPLACE -> {
+                fleet.cluster().kill(nodes);
+                disks.erase(nodes);
+                yield Changes.replace(fleet, nodes, lifetime, notes);
+            }
             case DROP, RESET, DELAY, HOLD -> requireNonNull(links).inflict(plan, nodes, seed, lifetime);
         };
     }

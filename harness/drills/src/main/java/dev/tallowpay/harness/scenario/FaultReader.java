@@ -12,13 +12,16 @@ import dev.tallowpay.harness.faults.FaultPlan.Direction;
 import dev.tallowpay.harness.faults.FaultPlan.Link;
 import dev.tallowpay.harness.faults.FaultPlan.Severity;
 import dev.tallowpay.harness.faults.Target;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -27,17 +30,18 @@ import java.util.stream.IntStream;
 /** Reads the {@code faults} and {@code chaos} sections of a scenario. */
 final class FaultReader {
     private static final String PERMANENT = "ever";
-    private static final int MOST_GROUPS = 100;
+    private static final int MOST_NODES = 2_000;
     private static final Duration SHORTEST = Duration.ofMillis(10);
 
     /** Keeps the second storm of one seed from being the first of the next. */
     private static final long SEED_STRIDE = 1L << 32;
 
-    private final Topology topology;
     private final boolean severalMachines;
     private final Set<String> ids = new HashSet<>();
 
-    /** With those that a growth adds, for the faults that are listed after it. */
+    /** With those that an {@code apply} adds, for the faults that are listed after it. */
+    private Topology topology;
+
     private List<Slot> slots;
 
     private TargetReader targets;
@@ -76,16 +80,16 @@ final class FaultReader {
                 "delay",
                 "step",
                 "cpu",
-                "groups",
+                "nodes",
                 "peer",
                 "direction",
                 "external");
         boolean external = map.optional("external").map(YamlValue::asBoolean).orElse(false);
         FaultKind kind = external ? map.required("kind").asEnum(FaultKind.class) : kind(map.required("kind"));
         String id = unique(map, map.optional("id").map(YamlValue::asString).orElse(kind.label()));
-        Target target = kind == FaultKind.GROWTH ? growth(map) : targets.read(map.required("target"));
+        Target target = kind == FaultKind.APPLY ? apply(map) : targets.read(map.required("target"));
         if (!external
-                && kind.layer() == Layer.DISK
+                && (kind.layer() == Layer.DISK || kind == FaultKind.REPLACE)
                 && target.candidates(slots).stream().anyMatch(slot -> slot.tier() != Tier.STORE)) {
             throw map.required("target").error("only store nodes have a disk; add 'tier: store'");
         }
@@ -107,18 +111,35 @@ final class FaultReader {
                 .toList();
     }
 
-    private Target growth(YamlMap map) {
-        only(map, "target", FaultKind.GROWTH, false);
-        only(map, "repeat", FaultKind.GROWTH, false);
-        slots = topology.withShards(map.required("groups").asInt(topology.shards() + 1, MOST_GROUPS))
-                .slots();
+    private Target apply(YamlMap map) {
+        only(map, "target", FaultKind.APPLY, false);
+        only(map, "repeat", FaultKind.APPLY, false);
+        Topology next = topology.withNodes(nodes(map.required("nodes")));
+        if (next.shards() < topology.shards()) {
+            throw map.required("nodes").error("store groups can only be added, and there are " + topology.shards());
+        }
+        topology = next;
+        slots = next.slots();
         targets = new TargetReader(slots, severalMachines);
-        return Target.of(Tier.STORE, Set.of(), Target.Role.ANY, Target.Pick.ALL);
+        return Target.ALL;
+    }
+
+    /** The load knows only the gateways that it began with. */
+    private static Map<Tier, Integer> nodes(YamlValue value) {
+        YamlMap sizes = value.asMap("pricing", "ledger", "store");
+        Map<Tier, Integer> nodes = new EnumMap<>(Tier.class);
+        for (Tier tier : List.of(Tier.PRICING, Tier.LEDGER, Tier.STORE)) {
+            sizes.optional(tier.label()).ifPresent(size -> nodes.put(tier, size.asInt(1, MOST_NODES)));
+        }
+        if (nodes.getOrDefault(Tier.STORE, 0) % Roster.REPLICAS != 0) {
+            throw sizes.required("store").error("store nodes come in groups of 3");
+        }
+        return nodes;
     }
 
     private List<FaultPlan> storm(YamlValue value, int position, long runSeed) {
         YamlMap map = value.asMap("id", "seed", "at", "for", "faults", "kinds");
-        Set<FaultKind> kinds = EnumSet.complementOf(EnumSet.of(FaultKind.GROWTH));
+        Set<FaultKind> kinds = EnumSet.complementOf(EnumSet.of(FaultKind.APPLY, FaultKind.REPLACE));
         kinds.removeIf(kind -> severalMachines && kind.layer() == Layer.NETWORK);
         if (map.has("kinds")) {
             kinds.retainAll(
@@ -185,9 +206,9 @@ final class FaultReader {
                 only(map, "cpu", kind, kind == FaultKind.CPU_STARVATION)
                         .map(share -> share.asDouble(0.01, 0.95))
                         .orElse(Severity.DEFAULT.cpuShare()),
-                only(map, "groups", kind, kind == FaultKind.GROWTH)
-                        .map(groups -> groups.asInt(2, MOST_GROUPS))
-                        .orElse(0));
+                only(map, "nodes", kind, kind == FaultKind.APPLY)
+                        .map(FaultReader::nodes)
+                        .orElse(Map.of()));
     }
 
     private static Duration step(YamlValue value) {

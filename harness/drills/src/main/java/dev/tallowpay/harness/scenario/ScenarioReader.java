@@ -53,6 +53,8 @@ public final class ScenarioReader {
             "power-loss",
             "rebuild",
             "growth",
+            "resize",
+            "lost-replica",
             "partition",
             "zone-loss",
             "cold-restart",

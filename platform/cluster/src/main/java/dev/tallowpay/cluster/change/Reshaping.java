@@ -55,8 +55,11 @@ public final class Reshaping {
             cluster.adopt(topology);
             new Steps(cluster, directory, this::requireSamePlan, progress).run();
         }
-        directory.tell(Stream.concat(nodesBefore.stream(), cluster.slots().stream())
-                .distinct()
+        // Every host telling every node would grow with the square of the cluster.
+        List<Posting> kept = cluster.map().postings();
+        directory.tell(Stream.concat(
+                        cluster.localSlots().stream(),
+                        nodesBefore.stream().filter(slot -> kept.stream().noneMatch(slot.posting()::isSameProcessAs)))
                 .toList());
         new Departures(cluster, progress).await();
         new Growth(cluster, progress).run();

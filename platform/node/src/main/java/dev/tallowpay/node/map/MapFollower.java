@@ -108,8 +108,8 @@ public final class MapFollower {
                     .ifPresentOrElse(
                             roster -> rpc.loop().execute(() -> {
                                 rpc.follow(roster);
-versionInUse = map.version();
-LOG.log(Level.INFO, "using map " + map.version());
+                                versionInUse = map.version();
+                                LOG.log(Level.INFO, "using map " + map.version());
                             }),
                             () -> after(NOTICE, () -> leaveUnlessListedAgain(dismissal)));
         } catch (UnknownHostException e) {

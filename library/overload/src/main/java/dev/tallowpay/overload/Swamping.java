@@ -19,6 +19,9 @@ public final class Swamping {
     /** The deep queue gets this long to show what it carries. Demand may merely have outgrown all that was asked before. */
     private static final long TRIAL_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** It needs less once it carries no more than {@link #EXCESS_TO_GO_ON} times what it did before. */
+    private static final long SHORT_TRIAL_NANOS = Duration.ofMillis(500).toNanos();
+
     /** A deep queue carries about this much more than a short one, so it may serve all of a smaller excess. */
     private static final double EXCESS_TO_GO_ON = 1.5;
 
@@ -105,7 +108,8 @@ public final class Swamping {
         if (swamped || askedPerNano <= EXCESS_TO_BEGIN * Math.max(bestPerNano, carriedPerNano)) {
             fittedAt = now;
         }
-        boolean begins = now - fittedAt >= TRIAL_NANOS && now - knownFrom >= 0;
+        long trial = carriedPerNano > EXCESS_TO_GO_ON * bestPerNano ? TRIAL_NANOS : SHORT_TRIAL_NANOS;
+        boolean begins = now - fittedAt >= trial && now - knownFrom >= 0;
         if (begins) {
             bestPerNano = Math.max(bestPerNano, carriedPerNano);
         }

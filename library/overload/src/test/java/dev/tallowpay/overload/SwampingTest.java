@@ -84,7 +84,7 @@ class SwampingTest {
     @Test
     void callsThatNeverReachedALimitAreDemandToo() {
         double share = 1;
-        for (int tenth = 1; tenth <= 350; tenth++) {
+        for (int tenth = 1; tenth <= 320; tenth++) {
             IntStream.range(0, tenth <= 300 ? 0 : 800).forEach(call -> edge.dismissed());
             share = edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, 1000, 0);
         }

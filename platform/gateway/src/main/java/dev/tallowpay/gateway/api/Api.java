@@ -129,7 +129,8 @@ public final class Api implements RequestHandler {
         Crowds.Crowd crowd = crowds.count(request, route.flow);
         // The edge must see and remember a caller who does not mark its retries.
         Outbound unread = number > 0 ? refusalUnread(request, route, deadline, crowd) : null;
-        if (unread != null || clock.nanos() - request.readyAt() > STALE_NANOS) {
+        exchange.stale = clock.nanos() - request.readyAt() > STALE_NANOS;
+        if (unread != null || exchange.stale) {
             shed.setRelease(true);
         }
         if (unread != null) {
@@ -164,7 +165,9 @@ public final class Api implements RequestHandler {
             return null;
         }
         edge.dismissed(route.flow, request.readyAt(), crowd != null && crowds.prevail() ? Cause.UNFAIR : Cause.EXPIRED);
-        Outbound unread = answers.unbooked(Problem.UNREAD, route.write(), random);
+        // Callers come back after `unread`, each on a new connection, which a lasting overload has no room for.
+        boolean full = waited <= STALE_NANOS && crowds.overflows(route.flow);
+        Outbound unread = answers.unbooked(full ? Problem.OVERLOADED : Problem.UNREAD, route.write(), random);
         // Headers do not tell a crowd from its bystanders.
         return crowds.prevail() ? unread : unread.with(other -> dismissLike(request, route, other));
     }
@@ -216,6 +219,7 @@ public final class Api implements RequestHandler {
         String caller = "";
 
         Crowds.@Nullable Crowd crowd;
+        boolean stale;
 
         Exchange(@Nullable Route route, Consumer<Outbound> respond) {
             this.route = route;
@@ -225,7 +229,9 @@ public final class Api implements RequestHandler {
         @Override
         public void accept(Verdict verdict) {
             edge.triage().heard(verdict);
-            crowds.ended(crowd, verdict);
+            if (!stale) {
+                crowds.ended(requireNonNull(route).flow, crowd, verdict);
+            }
             end(answers.to(verdict, caller, requireNonNull(route).write()));
         }
 

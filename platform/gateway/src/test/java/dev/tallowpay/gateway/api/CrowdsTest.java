@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.admission.Attempt;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +151,30 @@ class CrowdsTest {
         settle(CrowdsTest::checkout);
 
         assertThat(bystanders).extracting(Outbound::status).containsOnly(503);
+    }
+
+    @Test
+    void aLateCallerIsInvitedBackUnlessThoseWhoAreReadFindNoRoom() {
+        IntFunction<Call> everyOtherLate = i -> {
+            waitedNanos = i % 2 * 60_000_000L;
+            return checkout(i);
+        };
+        settle(everyOtherLate);
+        assertThat(refusalCodes()).containsOnly("unread");
+
+        forFlood = _ -> new Verdict(new Reply.Refused(Cause.OVERLOADED), 1, null);
+        settle(everyOtherLate);
+        assertThat(refusalCodes()).containsOnly("overloaded");
+
+        forFlood = _ -> new Verdict(new Reply.Refused(Cause.OVERLOADED), 1, "ticket");
+        settle(everyOtherLate);
+        assertThat(refusalCodes()).containsOnly("overloaded", "unread");
+    }
+
+    private Stream<String> refusalCodes() {
+        return flooders.stream()
+                .filter(answer -> answer.status() == 503)
+                .map(answer -> new String(answer.body(), UTF_8).replaceAll(".*\"code\":\"(\\w+).*", "$1"));
     }
 
     @ParameterizedTest

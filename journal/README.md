@@ -6,6 +6,9 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 ## Stalls and retries
 
 - [One queue and one pacer](one-queue-one-pacer.md): who waits at the gateway, and what lets them through.
+- [Overdue calls](overdue-calls.md): only those held up before their last tier take from the spare.
+- [Polls](polls.md): reads that look like their own retries.
+- [A sender that rests](resting-sender.md): its pauses were taken for cuts; and slots in a hold.
 - [Slots at any gateway](slots-at-any-gateway.md): a booking needs neither its gateway nor a ticket.
 - [Who must hear of a refusal](refusal-news.md): a cost that no longer grows with the fleet.
 - [Heavy callers](heavy-callers.md): a crowd gives way first, in any flow and at the gateway itself.
@@ -25,6 +28,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The concurrency limit](concurrency-limit.md): reported queueing in place of a latency baseline.
 - [A deep queue](deep-queue.md): queue first, shed later.
 - [Swamping](swamping.md): three times capacity for ten minutes.
+- [The short queue's trap](short-queue-trap.md): a rising load was taken for swamping.
 
 ## The gateway
 

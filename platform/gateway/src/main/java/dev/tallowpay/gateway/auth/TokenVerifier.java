@@ -54,7 +54,9 @@ public final class TokenVerifier {
     /** Checks the token that fills {@code text} from {@code start} up to {@code end}. */
     public Check check(byte[] text, int start, int end, long nowEpochMillis) {
         int guess = start + goodHeader.length;
-        boolean usual = guess < end && text[guess] == '.' && Words.equal(goodHeader, 0, text, start, goodHeader.length);
+        boolean usual = guess < end
+                && text[guess] == '.'
+                && Arrays.equals(text, start, guess, goodHeader, 0, goodHeader.length);
         int headerEnd = usual ? guess : start;
         while (headerEnd < end && text[headerEnd] != '.') {
             headerEnd++;
@@ -84,11 +86,21 @@ public final class TokenVerifier {
         for (Mac mac : macs) {
             mac.update(text, start, claimsEnd - start);
             // Comparing the encoded form leaves a signature only one spelling.
-            if (Words.equal(ENCODER.encode(mac.doFinal()), 0, text, claimsEnd + 1, SIGNATURE_CHARS)) {
+            if (isSignature(ENCODER.encode(mac.doFinal()), text, claimsEnd + 1)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Takes as long wherever they differ. The last word overlaps the one before it. */
+    private static boolean isSignature(byte[] expected, byte[] text, int start) {
+        long difference = 0;
+        for (int word = 0; word < SIGNATURE_CHARS; word += Long.BYTES) {
+            int at = Math.min(word, SIGNATURE_CHARS - Long.BYTES);
+            difference |= Words.at(expected, at) ^ Words.at(text, start + at);
+        }
+        return difference == 0;
     }
 
     @SuppressWarnings("ReferenceEquality") // The list is replaced when the keys change.

@@ -1,6 +1,5 @@
 package dev.tallowpay.gateway.http;
 
-import dev.tallowpay.gateway.bytes.Words;
 import dev.tallowpay.gateway.http2.HeaderEncoder;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
@@ -77,8 +76,15 @@ public enum Header {
 
     /** Much quicker than {@code equals}, which hashes first. */
     static boolean isExactly(AsciiString known, AsciiString name) {
+        int start = known.arrayOffset();
         return name.length() == known.length()
-                && Words.equal(known.array(), known.arrayOffset(), name.array(), name.arrayOffset(), name.length());
+                && Arrays.equals(
+                        known.array(),
+                        start,
+                        start + known.length(),
+                        name.array(),
+                        name.arrayOffset(),
+                        name.arrayOffset() + name.length());
     }
 
     @Override

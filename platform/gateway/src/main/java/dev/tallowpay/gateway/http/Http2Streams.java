@@ -3,7 +3,6 @@ package dev.tallowpay.gateway.http;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's open streams, by id. It makes no object for each, since the collector copies all that a waiting request keeps. */
@@ -11,35 +10,25 @@ final class Http2Streams {
     private final IntObjectHashMap<Http2Stream> byKey = new IntObjectHashMap<>();
     private final int oddFactor = ThreadLocalRandom.current().nextInt() | 1;
 
-    /** It is not in the map, which a request that is refused at once thus never enters. */
-    private @Nullable Http2Stream newest;
-
     @Nullable
     Http2Stream get(int id) {
-        return newest != null && newest.id == id ? newest : byKey.get(keyOf(id));
+        return byKey.get(keyOf(id));
     }
 
     void add(Http2Stream stream) {
-        if (newest != null) {
-            byKey.put(keyOf(newest.id), newest);
-        }
-        newest = stream;
+        byKey.put(keyOf(stream.id), stream);
     }
 
     void remove(Http2Stream stream) {
-        if (stream.equals(newest)) {
-            newest = null;
-        } else {
-            byKey.remove(keyOf(stream.id));
-        }
+        byKey.remove(keyOf(stream.id));
     }
 
     int size() {
-        return byKey.size() + (newest == null ? 0 : 1);
+        return byKey.size();
     }
 
     List<Http2Stream> snapshot() {
-        return Stream.concat(byKey.values().stream(), Stream.ofNullable(newest)).toList();
+        return List.copyOf(byKey.values());
     }
 
     /** One to one. The map places a key by its low bits, so ids in a row, or ones that a caller picks, would pile up. */

@@ -2,7 +2,7 @@ package dev.tallowpay.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.tallowpay.gateway.bytes.Words;
+import java.util.Arrays;
 
 /**
  * Walks JSON (RFC 8259) in place, strictly, and makes no object but the strings that it is asked for. Setting up a
@@ -95,7 +95,9 @@ public final class JsonCursor {
         for (int i = 0; i < known.size(); i++) {
             byte[] quoted = known.quoted(i);
             int end = at + quoted.length;
-            if (end <= text.length && text[at + 1] == quoted[1] && Words.equal(quoted, 0, text, at, quoted.length)) {
+            if (end <= text.length
+                    && text[at + 1] == quoted[1]
+                    && Arrays.equals(text, at, end, quoted, 0, quoted.length)) {
                 at = end;
                 return known.get(i);
             }

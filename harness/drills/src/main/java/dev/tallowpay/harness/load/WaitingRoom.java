@@ -18,7 +18,7 @@ final class WaitingRoom {
     static final long LONG_WAIT_NANOS = 1_000_000_000;
 
     /** Those who are due within this span wake together at its start, and wait the rest as calls. */
-    private static final long BENCH_NANOS = 4_000_000;
+    private static final long BENCH_NANOS = 32_000_000;
 
     private final Callers callers;
     private final Lane lane;

@@ -47,7 +47,7 @@ final class Attempts<T> {
         result.whenComplete((ended, failure) -> sent.cancel(true));
         CompletableFuture<Survey> survey = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
-                .execute(surveyIfSilent(sent, departure, now, survey));
+                .execute(surveyIfUnconnected(sent, departure, survey));
         // The timeout of HttpRequest does not cover the body, and can be reported as a failure to connect.
         sent.copy()
                 .orTimeout(
@@ -66,15 +66,14 @@ final class Attempts<T> {
     }
 
     /**
-     * An answer is also overdue when a tier behind the gateway has stalled, and then a fleet of devices must not
-     * start shaking hands with other gateways. So the device's own gateway is checked first.
+     * Only a connection that is overdue is looked into before the timeout. An answer is also overdue when a tier behind the
+     * gateway has stalled, and then a fleet of devices must not start shaking hands. See journal/a-connection-each.md.
      */
-    private Runnable surveyIfSilent(
-            CompletableFuture<?> sent, Departure departure, long sentAt, CompletableFuture<Survey> survey) {
+    private Runnable surveyIfUnconnected(
+            CompletableFuture<?> sent, Departure departure, CompletableFuture<Survey> survey) {
         int own = intention.gateway();
-        boolean mayBeHeld = intention.expectsToWait(sentAt);
         return () -> {
-            if (!sent.isDone() && !(mayBeHeld && departure.connected())) {
+            if (!sent.isDone() && !departure.connected()) {
                 gateways.replies(own).thenAccept(replied -> {
                     if (!replied) {
                         gateways.surveyAround(own).thenAccept(survey::complete);

@@ -1,8 +1,6 @@
 package dev.tallowpay.client;
 
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
-import dev.tallowpay.overload.WaitQueue;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -100,14 +98,6 @@ public final class Intention {
     /** The {@code Deadline-Ms} header of an attempt that is sent now. */
     public long deadlineMillis(long now) {
         return Math.min(TimeUnit.NANOSECONDS.toMillis(budgetNanos), patienceMillis(now));
-    }
-
-    /**
-     * Whether an attempt that is sent now may be held at its gateway through a stall. Then a late answer is no sign of
-     * silence, and a survey would cost a handshake for every caller who waits.
-     */
-    public boolean expectsToWait(long now) {
-        return WaitQueue.outlastsStall(new Deadline(now + TimeUnit.MILLISECONDS.toNanos(deadlineMillis(now))), now);
     }
 
     /** The {@code Patience-Ms} header of an attempt that is sent now. */
@@ -306,7 +296,7 @@ public final class Intention {
         return greetLater(1, now, random);
     }
 
-    /** Chooses the gateways to check once this attempt's answer is {@link Survey#OVERDUE_NANOS overdue}. */
+    /** Chooses the gateways to check once this attempt has timed out, or its connection is {@link Survey#OVERDUE_NANOS overdue}. */
     public Survey survey(RandomGenerator random) {
         return Survey.of(gateways, gateway, random);
     }

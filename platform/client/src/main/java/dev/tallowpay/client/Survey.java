@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
- * A look at a few other gateways while an answer is overdue, to tell one silent gateway from a silent fleet.
+ * A look at a few other gateways after a timeout or while a connection is overdue, to tell one silent gateway from a silent fleet.
  *
  * <p>A check stays below HTTP (a PING, or the SETTINGS exchange of a new connection), so it is no attempt.
  * A TCP handshake will not do: the kernel completes it for a frozen process.
@@ -13,7 +13,7 @@ public final class Survey {
     /** The device did not look, and has to assume that every gateway is silent. */
     public static final Survey NONE = new Survey(new int[0]);
 
-    /** How long after sending an attempt to start the checks. */
+    /** How long a connection may take before the checks start. */
     public static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A reply that takes longer may come from a gateway that was silent too, and has just woken. */

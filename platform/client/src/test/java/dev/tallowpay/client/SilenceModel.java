@@ -15,9 +15,9 @@ record SilenceModel(Design design, Fault fault, int gateways, int silent, int pa
         /** Every device assumes that all gateways are silent, and none is told whether there is room. */
         SPREAD,
         /** The survey starts when the attempt has timed out. */
-        LATE_SURVEY,
-        /** The survey starts when the answer is overdue and the device's own gateway has failed a check. */
-        SURVEY
+        SURVEY,
+        /** As in 0.3.0: it starts when the answer is overdue and the device's own gateway has failed a check. */
+        EARLY_SURVEY
     }
 
     enum Fault {
@@ -67,8 +67,9 @@ record SilenceModel(Design design, Fault fault, int gateways, int silent, int pa
         do {
             long sentAt = intention.dueAt();
             long timedOutAt = sentAt + intention.timeoutNanos(sentAt);
-            long surveyAt =
-                    design == Design.SURVEY ? sentAt + Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS : timedOutAt;
+            long surveyAt = design == Design.EARLY_SURVEY
+                    ? sentAt + Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS
+                    : timedOutAt;
             Survey survey = design == Design.SPREAD ? Survey.NONE : intention.survey(random);
             long now = timedOutAt;
             for (int i = 0; i < survey.size(); i++) {

@@ -195,6 +195,19 @@ class TallowpayClientTest {
     }
 
     @Test
+    void aCallWithAShortBudgetGreetsNobodyBeforeItsTimeout() throws Exception {
+        try (ScriptedGateway holding = new ScriptedGateway(SAY_NOTHING)) {
+            var settings =
+                    ClientSettings.of(List.of(holding.url()), () -> "token").withBudget(Duration.ofSeconds(10));
+            var payment = new TallowpayClient(settings).checkout(BASKET, 2598).sendAsync();
+
+            assertThatThrownBy(() -> payment.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(holding.greetings).isEmpty();
+            payment.cancel(true);
+        }
+    }
+
+    @Test
     void aCallEndsWithItsPatience() throws Exception {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 ScriptedGateway witness = new ScriptedGateway()) {

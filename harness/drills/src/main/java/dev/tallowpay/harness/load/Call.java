@@ -155,8 +155,10 @@ final class Call extends Timers.Timer {
         if (ask.kind().write()) {
             doubt();
         }
-        if (send.reason == Reason.CLIENT) {
-            next(cutAfterNanos < 0 ? retrying.silent(now) : retrying.disconnected(cutAfterNanos, now));
+        if (send.reason == Reason.CLIENT && cutAfterNanos < 0) {
+            retrying.timedOut(now, () -> next(retrying.silent(System.nanoTime())));
+        } else if (send.reason == Reason.CLIENT) {
+            next(retrying.disconnected(cutAfterNanos, now));
         }
         release();
     }

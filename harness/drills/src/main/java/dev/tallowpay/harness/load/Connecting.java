@@ -25,7 +25,7 @@ final class Connecting extends Timers.Timer implements Consumer<Dial> {
 
     @Override
     void fire() {
-        call.retrying.overdue(System.nanoTime());
+        call.retrying.dialOverdue(System.nanoTime());
     }
 
     @Override

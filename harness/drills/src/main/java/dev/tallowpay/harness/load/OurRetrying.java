@@ -68,27 +68,24 @@ final class OurRetrying implements Retrying {
                 .with(Header.RETRY_TICKET, intention.ticket());
     }
 
-    /** An attempt that expects to wait is surveyed only for its timeout. The client does so after it, and this just before. */
+    /** Each check costs a handshake, so the others are spared while the device's own gateway replies. */
     @Override
-    public long overdueNanos(long now) {
-        if (!client.surveys()) {
-            return Long.MAX_VALUE;
-        }
-        return intention.expectsToWait(now)
-                ? intention.timeoutNanos(now) - Survey.REPLY_WITHIN_NANOS
-                : Survey.OVERDUE_NANOS;
-    }
-
-    @Override
-    public void overdue(long now) {
+    public void dialOverdue(long now) {
         survey = Survey.NONE;
-        if (!client.ownConnection()) {
-            survey(now);
-        } else if (client.surveys()) {
-            // Each check costs a handshake, so the others are spared while the device's own gateway replies.
+        if (client.surveys()) {
             Timers.Timer silent = Timers.of(() -> survey(System.nanoTime()));
             lane.timers.set(silent, now + Survey.REPLY_WITHIN_NANOS);
             new Knocking(lane, true).ping(intention.gateway(), silent::cancel);
+        }
+    }
+
+    @Override
+    public void timedOut(long now, Runnable then) {
+        if (client.surveys() && lane.gateways() > 1) {
+            survey(now);
+            lane.timers.set(Timers.of(then), now + Survey.REPLY_WITHIN_NANOS);
+        } else {
+            then.run();
         }
     }
 
@@ -128,12 +125,9 @@ final class OurRetrying implements Retrying {
         return intention.silent(survey, now, lane.random);
     }
 
-    /** The client goes by its survey once that has had its time. */
     @Override
     public boolean disconnected(long ageNanos, long now) {
-        boolean surveyed = ageNanos >= Survey.OVERDUE_NANOS + Survey.REPLY_WITHIN_NANOS
-                && !intention.expectsToWait(now - ageNanos);
-        return surveyed ? silent(now) : intention.disconnected(ageNanos, now, lane.random);
+        return intention.disconnected(ageNanos, now, lane.random);
     }
 
     @Override

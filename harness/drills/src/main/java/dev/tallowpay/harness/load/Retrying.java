@@ -20,12 +20,13 @@ interface Retrying {
 
     void addHeaders(Outgoing request, long now);
 
-    /** How long after an attempt that is sent now to call {@link #overdue}, if it has not timed out by then. */
-    default long overdueNanos(long now) {
-        return Long.MAX_VALUE;
-    }
+    /** A connection of the device's own is taking long to make. */
+    default void dialOverdue(long now) {}
 
-    default void overdue(long now) {}
+    /** Runs the task once the client has looked around, and is ready for {@link #silent}. */
+    default void timedOut(long now, Runnable then) {
+        then.run();
+    }
 
     /** Whether what is due is not an attempt, but a question to the gateway, whose end goes to {@link #greeted}. */
     default boolean greetsFirst() {

@@ -30,7 +30,6 @@ final class Send extends Timers.Timer implements Exchange {
 
     private enum Waiting {
         TO_LEAVE,
-        UNTIL_OVERDUE,
         UNTIL_TIMEOUT,
         TO_ARRIVE
     }
@@ -43,7 +42,6 @@ final class Send extends Timers.Timer implements Exchange {
     private final int gateway;
     private Waiting waiting = Waiting.TO_LEAVE;
     private long leftAt;
-    private long timeoutAt;
     private long endedAt;
     private int number;
     private int budgetMillis;
@@ -82,10 +80,6 @@ final class Send extends Timers.Timer implements Exchange {
                     lane.gateway(gateway).send(this);
                 }
             }
-            case UNTIL_OVERDUE -> {
-                call.retrying.overdue(System.nanoTime());
-                await(Waiting.UNTIL_TIMEOUT, timeoutAt);
-            }
             case UNTIL_TIMEOUT -> {
                 abandon.run();
                 unanswered(true);
@@ -111,15 +105,10 @@ final class Send extends Timers.Timer implements Exchange {
         number = call.departed();
         this.port = port;
         // The device's timer covers its own link both ways; this one covers only what lies between.
-        timeoutAt = leftAt
+        long timeoutAt = leftAt
                 + call.retrying.timeoutNanos(leftAt)
                 - 2 * link().latency().toNanos();
-        long overdueNanos = reason == Reason.CLIENT ? call.retrying.overdueNanos(leftAt) : Long.MAX_VALUE;
-        if (overdueNanos < timeoutAt - leftAt) {
-            await(Waiting.UNTIL_OVERDUE, leftAt + overdueNanos);
-        } else {
-            await(Waiting.UNTIL_TIMEOUT, timeoutAt);
-        }
+        await(Waiting.UNTIL_TIMEOUT, timeoutAt);
         Ask ask = call.ask;
         long id = ask.record().getId();
         Outgoing request = lane.wording.request(ask, id, reason == Reason.ALTERED, trace());

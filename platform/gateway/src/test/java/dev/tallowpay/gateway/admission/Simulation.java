@@ -232,7 +232,7 @@ final class Simulation {
                             intention.deadlineMillis(now) * MILLI)
                     .send(intention.gateway(), intention.timeoutNanos(now), verdict -> {
                         if (verdict == null) {
-                            next(intention.silent(survey(now + Survey.OVERDUE_NANOS), bench.nanos(), random));
+                            survey();
                         } else if (verdict.reply() instanceof Reply.Answer) {
                             servedAfterwards += beganAfterwards && intention.number() == 1 ? 1 : 0;
                             finished += metFault ? 1 : 0;
@@ -255,14 +255,18 @@ final class Simulation {
             bench.at(crossed(gateway, bench.nanos() + GREETING_TAKES), () -> end.accept(welcome));
         }
 
-        private Survey survey(long at) {
+        /** It ends when all have replied, or have had their time. */
+        private void survey() {
             Survey survey = intention.survey(random);
+            long takes = 0;
             for (int i = 0; i < survey.size(); i++) {
-                if (repliesToSurvey(survey.witness(i), at)) {
+                if (repliesToSurvey(survey.witness(i), bench.nanos())) {
                     survey.replied(i);
+                } else {
+                    takes = Survey.REPLY_WITHIN_NANOS;
                 }
             }
-            return survey;
+            bench.at(bench.nanos() + takes, () -> next(intention.silent(survey, bench.nanos(), random)));
         }
 
         private void next(boolean again) {

@@ -102,7 +102,17 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (socket != null && kind == Note.BYTES) {
             socket.writeAndFlush(note.retain(), socket.voidPromise());
         } else if (socket != null) {
+            hangUp(socket);
+        }
+    }
+
+    /** TLS would wait to say goodbye, even on a socket that never connected. */
+    private static void hangUp(Channel socket) {
+        ChannelHandlerContext belowTls = socket.pipeline().firstContext();
+        if (socket.isActive() || belowTls == null) {
             socket.close();
+        } else {
+            belowTls.close();
         }
     }
 

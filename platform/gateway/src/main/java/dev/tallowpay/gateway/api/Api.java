@@ -160,6 +160,10 @@ public final class Api implements RequestHandler {
             edge.dismissed(route.flow, request.readyAt(), Cause.UNFAIR);
             return answers.unbooked(Problem.UNFAIR, route.write(), random);
         }
+        // Booking it costs two microseconds more. Left unread, its device would come back with two TLS handshakes.
+        if (request.alone() && !deadline.expiredAt(clock.nanos())) {
+            return null;
+        }
         boolean bystander = crowd == null && crowds.outnumber(route.flow, waited);
         if (bystander || !edge.triage().dismisses(request.readyAt(), deadline) || spares(request)) {
             return null;

@@ -22,6 +22,7 @@ final class Http2Input {
     private ByteBuf gathered = Unpooled.EMPTY_BUFFER;
     private int heldBytes;
     private boolean sawPreface;
+    private boolean oneRequest;
     private Set<Integer> cancelled = Set.of();
 
     Http2Input(Connection connection) {
@@ -43,6 +44,7 @@ final class Http2Input {
         try {
             if (sawPreface || readPreface(in)) {
                 cancelled = FrameReader.resetsIn(in);
+                oneRequest = FrameReader.beginsOneBlockAtMost(in);
                 FrameReader.read(in, listener);
             }
             // A copy, or a few bytes could keep a large buffer from the pool for as long as the caller likes.
@@ -56,6 +58,11 @@ final class Http2Input {
     /** Whether the stream is reset further on in the input that is being decoded. */
     boolean cancels(int stream) {
         return !cancelled.isEmpty() && cancelled.contains(stream);
+    }
+
+    /** Whether no second request begins in the input that is being decoded. */
+    boolean holdsOneRequest() {
+        return oneRequest;
     }
 
     void passedReset(int stream) {

@@ -56,6 +56,7 @@ final class Http2Requests {
         int busy = Math.max(connection.inProgress(), streams.size());
         Inbound request = head.finish();
         request.notReadyBefore(connection.age().arrivedAt());
+        request.setAlone(busy == 0 && input.holdsOneRequest());
         if (connection.abandonsRequest() && !connection.spares(request)) {
             // Not REFUSED_STREAM, which would invite every client library to send it again at once.
             reset(id, Http2Error.CANCEL);

@@ -33,6 +33,7 @@ public final class Inbound {
     private @Nullable AsciiString paddedKey;
     private @Nullable Header repeated;
     private @Nullable Defect defect;
+    private boolean alone;
     private int headerBytes;
     private int keptAliveBytes;
     private byte[] body = EMPTY;
@@ -119,6 +120,15 @@ public final class Inbound {
     /** Notes the size of the buffers of which the headers are views. */
     void keepsAlive(int bytes) {
         keptAliveBytes = bytes;
+    }
+
+    void setAlone(boolean only) {
+        alone = only;
+    }
+
+    /** Whether it has an HTTP/2 connection to itself, as a device's request does. Getting it off the socket was most of its cost. */
+    public boolean alone() {
+        return alone;
     }
 
     int heldBytes() {

@@ -82,6 +82,17 @@ public final class FrameReader {
         return streams;
     }
 
+    /** Whether at most one header block begins in the buffer. */
+    public static boolean beginsOneBlockAtMost(ByteBuf in) throws Http2Exception {
+        int blocks = 0;
+        for (int at = in.readerIndex(); blocks < 2 && in.writerIndex() - at >= FRAME_HEADER_LENGTH; ) {
+            long head = head(in, at);
+            blocks += type(head) == Http2FrameTypes.HEADERS ? 1 : 0;
+            at = endOfFrame(at, head);
+        }
+        return blocks < 2;
+    }
+
     /** Reads the payload of a SETTINGS frame. */
     public static Http2Settings settings(ByteBuf payload) throws Http2Exception {
         checkSize(payload.readableBytes() % SETTING_ENTRY_LENGTH == 0);

@@ -67,7 +67,15 @@ class DismissalTest {
                 .containsExactly("a", "b", "c");
         assertThat(answers).containsOnly(answers.getFirst());
         assertThat(counted).hasValue(3);
-        assertThat(wire.call(marked("later")).status()).isEqualTo(201);
+        assertThat(inOneRead(List.of(marked("d"), marked("e"))))
+                .extracting(Answer::status)
+                .containsOnly(201);
+    }
+
+    @Test
+    void aRequestThatHasItsConnectionToItselfIsRead() throws Exception {
+        assertThat(wire.call(marked("alone")).status()).isEqualTo(201);
+        assertThat(asked).hasValue(0);
     }
 
     @Test

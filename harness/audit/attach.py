@@ -25,6 +25,7 @@ def record(folder: Path, load: Load, seconds: int, out: Path) -> None:
         raise BadInput(f"{folder} must be a running cluster, never audited, with no opening credit")
     out.mkdir(parents=True)
     traffic = Traffic(cluster, load, clock, out)
+    traffic.keeps_replays.set()
     traffic.start()
     clock.say(f"warm: make faults from now on; the load lasts {seconds} s more")
     time.sleep(seconds)

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 from string import ascii_lowercase
 
-from audit.cluster import Cluster, Listing, Node
+from audit.cluster import Cluster, Listing, Node, shell
 from audit.command import Command
 
 HOSTS = ("a", "b", "c")
@@ -33,6 +33,7 @@ class Fleet(Cluster):
     def add_host(self) -> str:
         host = ascii_lowercase[len(self.folders)]
         shutil.copytree(self.folder, self.root / host, ignore=_OF_ONE_HOST)
+        shell("sync", "--file-system", self.root / host)
         self.hosts.append(host)
         return host
 

@@ -88,17 +88,17 @@ def _with_mishaps(finding: Finding, remarks: Json) -> Finding:
 
 
 def _print_rounds(history: History) -> None:
-    print(f"\n{'Round':18}{'From':>7}{'To':>7}{'Recovery':>10}{'Refusals':>10}", end="")
+    print(f"\n{'Round':22}{'From':>7}{'To':>7}{'Recovery':>10}{'Refusals':>10}", end="")
     print(f"{'Their p99':>11}{'Generator lag p99':>19}")
     for played in history.rounds:
         took = "never" if played.recovery_s is None else f"{played.recovery_s:.1f} s"
         latencies = refusal_latencies(history, played)
         p99_ms = percentile(latencies, 0.99) * 1000
         lag_ms = history.lag_p99_s(played.start, played.end + (played.recovery_s or 0)) * 1000
-        print(f"{played.name:18}{played.start:7.1f}{played.end:7.1f}{took:>10}", end="")
+        print(f"{played.name:22}{played.start:7.1f}{played.end:7.1f}{took:>10}", end="")
         print(f"{len(latencies):10,}{p99_ms:8.0f} ms{lag_ms:16.0f} ms")
     for name, reason in history.run["skipped"].items():
-        print(f"{name:18}not tested: it {reason}")
+        print(f"{name:22}not tested: it {reason}")
 
 
 def judge(folder: Path) -> int:

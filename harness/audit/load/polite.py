@@ -144,7 +144,7 @@ class PoliteCall:
             self._gateway = first_choice or (self._others() or [self._gateway])[0]
             if await greet(self._gateway, asks=True) == Reply.ROOM:
                 self._number += 1
-                return _Next.SEND_ANYWAY
+                return _Next.SEND_ANYWAY if self._left_s() >= BOOKED_SPARE_S else _Next.END
             first_choice, share = None, min(1, 2 * share)
 
     async def _survey(self) -> None:

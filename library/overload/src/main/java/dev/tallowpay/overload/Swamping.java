@@ -40,7 +40,7 @@ public final class Swamping {
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
     private static final double COLLAPSE = 0.5;
 
-    /** After a collapse, before shorter targets are tried again; and at the start, to see what the edge can carry. */
+    /** After a collapse, before shorter targets are tried again; and so long under load at the start, in which all warms up. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** A class that has seen no call for this long says nothing to those below. */
@@ -56,7 +56,7 @@ public final class Swamping {
     private double bestPerNano;
     private double share = LEAST_SHARE;
     private long shareSetAt;
-    private final long knownFrom;
+    private double busyNanos;
     private long fittedAt;
     private boolean swamped;
 
@@ -70,7 +70,6 @@ public final class Swamping {
         this.windowStart = clock.nanos();
         this.shareSetAt = windowStart;
         this.fittedAt = windowStart;
-        this.knownFrom = windowStart + PAUSE_NANOS;
     }
 
     /** Counts a call that the edge had no time to bring before a limit. */
@@ -95,6 +94,7 @@ public final class Swamping {
 
     private void endWindow(long now) {
         double elapsed = (double) (now - windowStart);
+        busyNanos += elapsed < IDLE_NANOS ? elapsed : 0;
         double weight = Math.min(1, elapsed / SMOOTHING_NANOS);
         carriedPerNano += weight * (answeredInWindow / elapsed - carriedPerNano);
         askedPerNano += weight * ((answeredInWindow + refusedInWindow) / elapsed - askedPerNano);
@@ -109,7 +109,7 @@ public final class Swamping {
             fittedAt = now;
         }
         long trial = carriedPerNano > EXCESS_TO_GO_ON * bestPerNano ? TRIAL_NANOS : SHORT_TRIAL_NANOS;
-        boolean begins = now - fittedAt >= trial && now - knownFrom >= 0;
+        boolean begins = now - fittedAt >= trial && busyNanos >= PAUSE_NANOS;
         if (begins) {
             bestPerNano = Math.max(bestPerNano, carriedPerNano);
         }

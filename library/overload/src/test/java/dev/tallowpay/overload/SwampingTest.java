@@ -111,6 +111,14 @@ class SwampingTest {
     }
 
     @Test
+    void timeWithoutLoadWarmsNothingUp() {
+        for (int tenth = 600; tenth <= 750; tenth++) {
+            assertThat(edge.targetShare(rig.time.nanos() + tenth * 100_000_000L, 500, 1000))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
     void aColdClusterThatCarriesTwoThirdsOfARisingLoadIsNotSwamped() {
         for (int tenth = 1; tenth <= 400; tenth++) {
             int asked = Math.min(1500, 10 * tenth);

@@ -26,6 +26,7 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -73,6 +74,14 @@ final class RunningNode {
         membership.followRotations(rpc);
         // The exit drains the node, as a signal does.
         map.follow(rpc, () -> System.exit(0));
+        if (map.isNewcomer()) {
+            // It will get a full share of the load from one moment to the next.
+            switch (config.tier()) {
+                case PRICING -> List.of(Tier.LEDGER, Tier.STORE).forEach(rpc::dialAhead);
+                case LEDGER -> rpc.dialAhead(Tier.STORE);
+                case GATEWAY, STORE -> {}
+            }
+        }
         if (config.tier() == Tier.GATEWAY) {
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);

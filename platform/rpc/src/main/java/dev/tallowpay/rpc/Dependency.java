@@ -72,13 +72,19 @@ final class Dependency implements Service {
             Subset subset = subset(way.shard);
             if (!subset.isSameStretchAs(way.junction.subset())) {
                 subset.carry(callsPerS);
-                way.junction.changeTo(route(subset));
+                way.junction.changeTo(subset);
             }
         }
     }
 
     private Route route(Subset subset) {
-        return new Route(node.loop(), links, subset, policy.heedsSilence(), node.observer());
+        return new Route(
+                node.loop(),
+                links,
+                subset,
+                new UsualLatency(node.loop().nanos()),
+                policy.heedsSilence(),
+                node.observer());
     }
 
     private Subset subset(int shard) {

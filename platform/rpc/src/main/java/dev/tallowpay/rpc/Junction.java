@@ -32,9 +32,9 @@ final class Junction implements Service {
         return newest.subset();
     }
 
-    void changeTo(Route next) {
-        newest = next;
-        changeOnceOpen(next, loop.nanos() + LINGER.toNanos());
+    void changeTo(Subset subset) {
+        newest = newest.through(subset);
+        changeOnceOpen(newest, loop.nanos() + LINGER.toNanos());
     }
 
     private void changeOnceOpen(Route next, long latest) {

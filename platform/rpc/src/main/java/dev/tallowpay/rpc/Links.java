@@ -22,6 +22,8 @@ final class Links {
     /** Short, so that a healed partition is noticed at once and not at the kernel's next SYN. */
     private static final int CONNECT_TIMEOUT_MILLIS = 400;
 
+    private static final Duration START = Duration.ofSeconds(20);
+
     private static final int COLD_CALLS = 200;
 
     private final TurnLoop loop;
@@ -63,6 +65,11 @@ final class Links {
 
     void keysChanged() {
         List.copyOf(byPeer.values()).forEach(Link::keysChanged);
+    }
+
+    /** Keeps dialling briskly for a peer that is about to start. */
+    void expect(Peer peer) {
+        to(peer).missed(loop.nanos() + START.toNanos());
     }
 
     /** Stops dialling the peers that have left, or moved. */

@@ -69,7 +69,7 @@ final class Route implements Service {
     private boolean hasSent;
     private int held;
 
-    Route(Loop loop, Links links, Subset subset, boolean heedsSilence, WorkObserver observer) {
+    Route(Loop loop, Links links, Subset subset, UsualLatency usual, boolean heedsSilence, WorkObserver observer) {
         this.loop = loop;
         this.links = links;
         this.subset = subset;
@@ -83,7 +83,7 @@ final class Route implements Service {
         };
         this.candidates = new Candidate[subset.ring().size()];
         this.outage = new SharedOutage(loop.nanos());
-        this.usual = new UsualLatency(loop.nanos());
+        this.usual = usual;
         findUsable(subset.preferred(0, System.currentTimeMillis()));
     }
 
@@ -197,6 +197,11 @@ final class Route implements Service {
     boolean isOpen() {
         return findUsable(subset.preferred(0, System.currentTimeMillis())) > 0
                 && subset.nearest().stream().map(links::to).noneMatch(Link::untried);
+    }
+
+    /** The same flow's route to other peers. What its calls usually take has not changed. */
+    Route through(Subset next) {
+        return new Route(loop, links, next, usual, heedsSilence, observer);
     }
 
     Subset subset() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A {@link Node} on real sockets. */
 public final class RpcNode implements Node, AutoCloseable {
@@ -107,14 +108,27 @@ public final class RpcNode implements Node, AutoCloseable {
 
     /** Puts a newer roster in force. It must list this node. Call on the loop. */
     public void follow(Roster next) {
-        boolean sameNodes = next.hasSameNodesAs(roster);
+        Roster last = roster;
         roster = next;
         listener.follow(next);
-        if (!sameNodes) {
+        if (!next.hasSameNodesAs(last)) {
+            expectNewReplicas(last);
             dependencies.values().forEach(Dependency::nodesChanged);
             loop.after(Junction.LINGER.multipliedBy(2), () -> links.retireAllBut(roster));
         }
         List.copyOf(rosterListeners).forEach(each -> each.accept(next));
+    }
+
+    /** One of them may lead at any moment, and its callers must not have a link to make then. */
+    private void expectNewReplicas(Roster last) {
+        if (dependencies.containsKey(Tier.STORE)) {
+            IntStream.range(0, roster.shards())
+                    .mapToObj(roster::holders)
+                    .flatMap(List::stream)
+                    .map(Holder::peer)
+                    .filter(peer -> !last.lists(peer))
+                    .forEach(links::expect);
+        }
     }
 
     @Override

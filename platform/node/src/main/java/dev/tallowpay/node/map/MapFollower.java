@@ -55,6 +55,11 @@ public final class MapFollower {
         return firstRoster;
     }
 
+    /** Whether it started in a running cluster that is yet to call it. */
+    public boolean isNewcomer() {
+        return first.arrivals().stream().anyMatch(view::isOwn);
+    }
+
     public int versionInUse() {
         return versionInUse;
     }

@@ -24,13 +24,16 @@ final class MapView {
     }
 
     boolean hasPlaceIn(ClusterMap map) {
-        return map.postings().stream().anyMatch(self::isSameProcessAs);
+        return map.postings().stream().anyMatch(this::isOwn);
+    }
+
+    boolean isOwn(Posting posting) {
+        return self.isSameProcessAs(posting);
     }
 
     /** Empty if the map has no place for this process. */
     Optional<Roster> rosterOf(ClusterMap map) throws UnknownHostException {
-        Optional<Posting> own =
-                map.postings().stream().filter(self::isSameProcessAs).findAny();
+        Optional<Posting> own = map.postings().stream().filter(this::isOwn).findAny();
         if (own.isEmpty()) {
             return Optional.empty();
         }

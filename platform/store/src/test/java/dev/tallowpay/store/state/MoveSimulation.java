@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreRequest;
@@ -24,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups that pass slots on under load. Every command of a move or of settlement may be lost, repeated, or come arbitrarily
@@ -43,6 +45,9 @@ final class MoveSimulation implements AutoCloseable {
     private final List<Message> inFlight = new ArrayList<>();
     private final List<Message> stragglers = new ArrayList<>();
     private final List<Path> cut = new ArrayList<>();
+    /** Failures are aimed at the moments when most is at stake. */
+    private @Nullable Shipment justShipped;
+
     private int grants;
     private boolean quiet;
 
@@ -59,19 +64,23 @@ final class MoveSimulation implements AutoCloseable {
 
     /** Returns how many grants were carried. */
     int run() throws IOException {
-        int calm = random.nextInt(40, 200);
+        int calm = random.nextInt(100, 400);
         for (int step = 0; step < STEPS; step++) {
             int shard = random.nextInt(SHARDS);
             if (random.nextInt(calm) == 0) {
                 groups.get(shard).fail();
-            } else if (random.nextInt(150) == 0) {
+            } else if (justShipped != null && random.nextInt(8) == 0) {
+                groups.get(random.nextInt(4) == 0 ? justShipped.getTarget() : justShipped.getSource())
+                        .fail();
+                justShipped = null;
+            } else if (random.nextInt(100) == 0) {
                 beginAMove(shard);
             } else if (random.nextInt(cut.isEmpty() ? 600 : 3) == 0) {
                 takeCutFurther();
             } else if (random.nextInt(12) == 0) {
                 startRelay(shard);
             } else if (random.nextInt(25) == 0 && !stragglers.isEmpty()) {
-                carry(stragglers.get(stragglers.size() - 1 - random.nextInt(Math.min(8, stragglers.size()))), true);
+                carry(straggler(), true);
             } else if (!inFlight.isEmpty()) {
                 carry(inFlight.remove(random.nextInt(inFlight.size())), true);
             } else {
@@ -106,6 +115,11 @@ final class MoveSimulation implements AutoCloseable {
         }
     }
 
+    private Message straggler() {
+        int latest = Math.min(stragglers.size(), random.nextBoolean() ? 8 : 100);
+        return stragglers.get(stragglers.size() - 1 - random.nextInt(latest));
+    }
+
     private void startRelay(int source) {
         Pulled pulled = groups.get(source).ask(pull(0)).getPulled();
         for (Parcel parcel : Stream.concat(pulled.getParcelsList().stream(), pulled.getComparisonsList().stream())
@@ -137,6 +151,9 @@ final class MoveSimulation implements AutoCloseable {
         assertThat(answer.getInvalid())
                 .as("%s", message.request().getKindCase())
                 .isEmpty();
+        Shipment shipment =
+                answer.hasShipment() ? answer.getShipment() : message.request().getShipment();
+        justShipped = shipment.getCaughtUp() || !shipment.getGranted().isEmpty() ? shipment : null;
         if (lossy && random.nextInt(20) == 0) {
             return;
         }

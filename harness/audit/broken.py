@@ -28,6 +28,11 @@ DEFECTS = {
         "boolean informed;\n    private boolean caughtUp;",
         "boolean informed = true;\n    private boolean caughtUp = true;",
     ),
+    "grant-without-last-changes": Defect(
+        "platform/store/src/main/java/dev/tallowpay/store/state/Export.java",
+        "next.setGranted(",
+        "(holdings.frozen().isEmpty() ? next : next.clearFacts()).setGranted(",
+    ),
 }
 
 

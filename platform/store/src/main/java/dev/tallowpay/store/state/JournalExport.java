@@ -5,11 +5,14 @@ import dev.tallowpay.store.api.Shipment;
 
 /** Copies the leaving slots' facts, by reading the journal from its start to its moving end. */
 final class JournalExport {
-    /** What a shipment gains on the end. The applying threads of both shards spend a few milliseconds on it. */
+    /** A shipment carries this much, and as much more as was written since the last, so that it gains on the end. */
     private static final int STEP_BYTES = 256 * 1024;
 
-    /** A fact is shipped once for each side, and a shipment must fit into a command. */
-    private static final int MOST_BYTES = 1 << 20;
+    /** Reading this much holds up the applying thread for several milliseconds. */
+    private static final int MOST_READ_BYTES = 2 << 20;
+
+    private static final int MOST_SHIPPED_BYTES = 1 << 20;
+    private static final int READ_BYTES = 64 * 1024;
 
     private final Journal journal;
     private final Origins origins;
@@ -17,6 +20,7 @@ final class JournalExport {
     private final Packer packer = new Packer();
     private long position;
     private long lastLength;
+    private int shippedBytes;
 
     JournalExport(Journal journal, Origins origins, Holdings holdings) {
         this.journal = journal;
@@ -31,17 +35,24 @@ final class JournalExport {
 
     /** Returns whether nothing is left. */
     boolean fill(Shipment.Builder shipment) {
-        long step = Math.min(MOST_BYTES, STEP_BYTES + journal.length() - lastLength);
+        long wanted = Math.min(MOST_SHIPPED_BYTES, STEP_BYTES + journal.length() - lastLength);
         lastLength = journal.length();
-        position = journal.scan(position, Math.min(lastLength, position + step), (fact, at) -> {
-            for (Fact side : fact.sides()) {
-                byte[] key = StorageKeys.owner(side.subject());
-                if (holdings.leaving().contains(StorageKeys.slot(key)) && origins.counts(key, at)) {
-                    side.pack(packer.clear(), at);
-                    shipment.addFacts(ByteString.copyFrom(packer.array(), 0, packer.size()));
-                }
-            }
-        });
+        long end = Math.min(lastLength, position + MOST_READ_BYTES);
+        for (shippedBytes = 0; position < end && shippedBytes < wanted; ) {
+            position =
+                    journal.scan(position, Math.min(end, position + READ_BYTES), (fact, at) -> add(shipment, fact, at));
+        }
         return position == lastLength;
+    }
+
+    private void add(Shipment.Builder shipment, Fact fact, long at) {
+        for (Fact side : fact.sides()) {
+            byte[] key = StorageKeys.owner(side.subject());
+            if (holdings.leaving().contains(StorageKeys.slot(key)) && origins.counts(key, at)) {
+                side.pack(packer.clear(), at);
+                shipment.addFacts(ByteString.copyFrom(packer.array(), 0, packer.size()));
+                shippedBytes += packer.size();
+            }
+        }
     }
 }

@@ -32,7 +32,7 @@ final class ShelfExport {
 
     /** Returns whether nothing is left. */
     boolean fill(Shipment.Builder shipment) {
-        if (!scanned) {
+        for (int pages = 0; pages < StoreLimits.PAGED_READS && !scanned; pages++) {
             Found page = Reads.find(
                             owners.forReading(Shelves.OWNER),
                             List.of(Ops.scan("", scannedThrough, StoreLimits.PAGE_ITEMS)))

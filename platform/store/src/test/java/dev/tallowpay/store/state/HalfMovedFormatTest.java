@@ -5,14 +5,9 @@ import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.store.api.Advance;
 import dev.tallowpay.store.api.Decision;
-import dev.tallowpay.store.api.Move;
-import dev.tallowpay.store.api.Placement;
-import dev.tallowpay.store.api.ShipmentReceipt;
-import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.StoreRequest;
-import dev.tallowpay.store.api.StoreResponse;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -41,12 +36,9 @@ class HalfMovedFormatTest {
         try (Replica source = new Replica(dir.resolve("0"), 0, 1);
                 Replica target = new Replica(dir.resolve("1"), 1, 1)) {
             StoreRequest grant = StoreRequest.parseFrom(Files.readAllBytes(dir.resolve(GRANT)));
-            ShipmentReceipt receipt = target.ask(grant).getShipmentReceipt();
-            assertThat(receipt.getTaken()).isTrue();
-            for (StoreRequest next = advance(source, receipt);
-                    next.getShipment().getCopy() != 0; ) {
-                next = advance(source, target.ask(next).getShipmentReceipt());
-            }
+            Carrier carrier = new Carrier(source, target);
+            assertThat(carrier.deliver(grant.getShipment()).getTaken()).isTrue();
+            carrier.finish();
             for (int i = 0; i < PAYERS; i++) {
                 assertThat(target.balance(payer(i))).isEqualTo(-3L * i);
                 assertThat(target.decide(lookUpKey(payer(i), "late")).getState())
@@ -61,30 +53,21 @@ class HalfMovedFormatTest {
         Path dir = Path.of(args[0]);
         try (Replica source = new Replica(dir.resolve("0"), 0, 1);
                 Replica target = new Replica(dir.resolve("1"), 1, 1)) {
-            Slots slots = Slots.of(IntStream.range(0, PAYERS).map(i -> Placement.slotOf(payer(i))));
-            source.ask(StoreRequest.newBuilder()
-                    .setGive(Move.newBuilder().setTarget(1).setSlots(slots.toBytes()))
-                    .build());
+            Carrier carrier = new Carrier(source, target);
+            carrier.give(IntStream.range(0, PAYERS).mapToObj(HalfMovedFormatTest::payer));
             IntStream.range(0, PAYERS).forEach(i -> source.decide(transfer(payer(i), once("early"), "payee", i)));
-            StoreRequest next = advance(source, ShipmentReceipt.getDefaultInstance());
-            while (!next.getShipment().getCaughtUp()) {
-                next = advance(source, target.ask(next).getShipmentReceipt());
-            }
+            carrier.until(Shipment::getCaughtUp);
             IntStream.range(0, PAYERS).forEach(i -> source.decide(transfer(payer(i), once("late"), "payee", 2L * i)));
             Files.write(
                     dir.resolve(GRANT),
-                    advance(source, target.ask(next).getShipmentReceipt()).toByteArray());
+                    StoreRequest.newBuilder()
+                            .setShipment(carrier.untilAGrant().getLast())
+                            .build()
+                            .toByteArray());
         }
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(SAMPLE), Map.of("create", true))) {
             copy(dir, zip.getPath("/"));
         }
-    }
-
-    private static StoreRequest advance(Replica source, ShipmentReceipt receipt) {
-        StoreResponse answer = source.ask(StoreRequest.newBuilder()
-                .setAdvance(Advance.newBuilder().setReceipt(receipt))
-                .build());
-        return StoreRequest.newBuilder().setShipment(answer.getShipment()).build();
     }
 
     private static String payer(int number) {

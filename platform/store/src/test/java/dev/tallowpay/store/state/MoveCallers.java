@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -85,8 +86,16 @@ final class MoveCallers {
         }
     }
 
+    /** Asks every group about an owner. At most one may answer, and rightly. */
+    Optional<SimulatedGroup> holderOf(String owner, List<SimulatedGroup> groups) {
+        List<SimulatedGroup> holders =
+                groups.stream().filter(group -> check(owner, group)).toList();
+        assertThat(holders).as("the groups that answer for %s", owner).hasSizeLessThan(2);
+        return holders.stream().findAny();
+    }
+
     /** Reads all that an owner has, if it is open on the group. Returns whether it is. */
-    boolean check(String owner, SimulatedGroup group) {
+    private boolean check(String owner, SimulatedGroup group) {
         StoreRequest everything =
                 query(owner, count(total(0, 0)), page(0, 0, 1000), page(2, 0, 1000), scan("", "", 1000));
         StoreResponse answer = group.ask(everything);

@@ -86,10 +86,7 @@ final class MoveSimulation implements AutoCloseable {
             } else {
                 commitAmidWrites(shard, List.of());
             }
-            String owner = MoveCallers.ALL.get(random.nextInt(MoveCallers.ALL.size()));
-            assertThat(holdersOf(owner))
-                    .as("the groups that answer for %s", owner)
-                    .hasSizeLessThan(2);
+            callers.holderOf(MoveCallers.ALL.get(random.nextInt(MoveCallers.ALL.size())), groups);
         }
         finish();
         return grants;
@@ -198,10 +195,6 @@ final class MoveSimulation implements AutoCloseable {
         }
     }
 
-    private List<SimulatedGroup> holdersOf(String owner) {
-        return groups.stream().filter(group -> callers.check(owner, group)).toList();
-    }
-
     /** Once nothing fails any more, every move ends and every credit arrives. */
     private void finish() throws IOException {
         for (int round = 0; round < 3 * SHARDS; round++) {
@@ -211,9 +204,10 @@ final class MoveSimulation implements AutoCloseable {
             }
             quiet = true;
         }
-        MoveCallers.ALL.forEach(
-                owner -> assertThat(holdersOf(owner)).as("holders of %s", owner).hasSize(1));
-        callers.checkSettled(owner -> holdersOf(owner).getFirst());
+        MoveCallers.ALL.forEach(owner -> assertThat(callers.holderOf(owner, groups))
+                .as("the holder of %s", owner)
+                .isPresent());
+        callers.checkSettled(owner -> callers.holderOf(owner, groups).orElseThrow());
         cut.clear();
         for (SimulatedGroup group : groups) {
             assertThat(group.ask(StoreRequest.newBuilder()

@@ -101,8 +101,14 @@ public final class Roster {
         return tier(Tier.STORE).size() / REPLICAS;
     }
 
-    /** The most subsets that share the shards equally. Shard s runs down subset s modulo this. */
+    /**
+     * The most subsets that share the shards equally. Shard s runs down subset s modulo this. An added shard has no load
+     * until slots move to it, so a cluster that has grown keeps to one subset, which is even wherever the slots are.
+     */
     int subsets() {
+        if (shards() > slots.foundingShards()) {
+            return 1;
+        }
         return IntStream.rangeClosed(1, MAX_LANES)
                 .filter(subsets -> shards() % subsets == 0)
                 .max()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -33,6 +34,23 @@ class SubsetTest {
         assertEvenLoad(roster, Shifts.MAX_TEAM, callsPerGateway);
         Roster onOneMachine = roster(gateways, pricing, shards, InetAddress.getLoopbackAddress());
         assertEvenLoad(onOneMachine, Shifts.MAX_TEAM_ON_ONE_MACHINE, callsPerGateway);
+    }
+
+    @Test
+    void shardsThatHaveNoSlotsYetLeaveNoNodesIdle() {
+        Roster five = roster(8, 40, 5);
+        Roster grown = new Roster(
+                Stream.of(Tier.values())
+                        .flatMap(tier -> five.tier(tier).stream())
+                        .toList(),
+                SlotTable.founding(2));
+
+        Set<Peer> used = new HashSet<>();
+        for (Peer gateway : grown.tier(Tier.GATEWAY)) {
+            used.addAll(Subset.of(grown, gateway, Tier.PRICING, 0).nearest());
+        }
+
+        assertThat(used).hasSize(40);
     }
 
     /** While a subset has spares, a team does the work of all its places, in equal parts. */

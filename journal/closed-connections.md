@@ -21,3 +21,8 @@ often too old to go unasked, and two of them lost calls to `retry_budget`, some 
 After a connect timeout the client fails over, unless its own gateway is back. It judged that by a greeting that had twice the time of a neighbour's, and a gateway busy with its backlog
 lost that race: 1.32x at the gateways, once in 17 plays. A longer race is no cure, since everyone still in it when the cut heals fails over on top of the new callers. The TCP handshake needs only the
 gateway's kernel, so only that now races; the reply then has its usual 500 ms. A frozen gateway behind TLS costs its callers those 500 ms more. A test shows the decision; the 17 plays were not repeated.
+
+## When connections keep closing
+
+With the callers' connections reset twice a second at 85% of capacity, the gateways were sent 1.27x to 1.34x. Latency was 50 to 100 ms, so each reset caught a tenth of a second's calls. Those came back unasked, on top of a book that was already full.
+Only attempts under 15 ms old now return unasked, which is 3% at that pace. Those up to 200 ms ask after the same short wait, and if there is no room they ask again within 24 times their age. That short first step is what "always ask" had lacked.

@@ -34,7 +34,10 @@ public final class Intention {
 
     private static final int MAX_CONNECT_TRIES = 8;
 
-    /** Attempts this young are so few that they can all be sent again without asking for room. */
+    /** Attempts this new are so few that they can all be sent again without asking for room, beside a full book. */
+    private static final long NEWEST_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    /** Attempts this young are so few that there is soon room for them, unless connections keep closing. */
     private static final long YOUNG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** The silence whose callers {@link RetryPlan#SILENCE_SPAN} is long enough to spread. */
@@ -151,8 +154,8 @@ public final class Intention {
 
     /**
      * The attempt was sent, at least in part, and then its connection closed. That catches only the calls of that moment,
-     * so the device goes to another gateway: within a few times the age of a young attempt, or else at once to ask for
-     * room. If it happens again, it counts as silence.
+     * so the device goes to another gateway: within a few times the age of a young attempt, or else at once. All but the
+     * newest ask for room. If it happens again, it counts as silence.
      *
      * @param ageNanos how long the attempt had been under way, which tells how many others were caught with it
      * @return whether an attempt or a greeting is due
@@ -165,16 +168,18 @@ public final class Intention {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
         gateway = anotherGateway(random);
         number++;
-        greetsFirst = ageNanos > YOUNG_NANOS;
+        boolean young = ageNanos <= YOUNG_NANOS;
+        greetsFirst = ageNanos > NEWEST_NANOS;
         reached = false;
         ticket = null;
         failedConnects = 0;
-        lastSpanShare = Survey.leastSpanShare(gateways) / 2;
+        lastSpanShare =
+                young && greetsFirst ? 4 * ageNanos / SPANNED_SILENCE_NANOS : Survey.leastSpanShare(gateways) / 2;
         long patience = patienceNanos(now);
         unaskedAt = now
                 + RetryPlan.afterSilence(Math.max(1, ageNanos) / SPANNED_SILENCE_NANOS, patience, random)
                         .orElse(patience);
-        dueAt = greetsFirst ? now : unaskedAt;
+        dueAt = young ? unaskedAt : now;
         return giveUpAt - dueAt > 0;
     }
 

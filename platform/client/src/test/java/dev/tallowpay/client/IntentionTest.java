@@ -160,4 +160,17 @@ class IntentionTest {
         young.disconnected(10 * milli, 100 * milli, random);
         assertThat(young.greetsFirst()).as("the second time").isTrue();
     }
+
+    @Test
+    void aYoungAttemptThatIsCutOffAsksForRoomAndSoonAsksAgain() {
+        long milli = 1_000_000;
+        var call = new Intention(true, 2, 0, 0, 2_000 * milli, 30_000 * milli);
+
+        call.disconnected(50 * milli, 50 * milli, random);
+        assertThat(call.greetsFirst()).isTrue();
+        assertThat(call.dueAt()).isBetween(50 * milli, 425 * milli);
+
+        call.greeted(Welcome.NO_ROOM, 500 * milli, random);
+        assertThat(call.dueAt()).isBetween(500 * milli, 1_700 * milli);
+    }
 }

@@ -118,8 +118,9 @@ class Cluster(Listing):
         """Without a topology, the folder exists already."""
         self.tree, self.root = tree, folder
         self.folder, self.nodes, self.pids = folder, [], {}
+        # A shipped topology has no text that could be changed.
+        self.topology = topology.read_text() if topology and topology.is_file() else ""
         if topology:
-            self.topology = topology.read_text()
             shell(tree / "tallowpay", "init", "--dir", folder, "--topology", topology)
 
     @property

@@ -47,7 +47,9 @@ class SubsetTest {
 
         Set<Peer> used = new HashSet<>();
         for (Peer gateway : grown.tier(Tier.GATEWAY)) {
-            used.addAll(Subset.of(grown, gateway, Tier.PRICING, 0).nearest());
+            Subset subset = Subset.of(grown, gateway, Tier.PRICING, 0);
+            subset.carry(1_000_000);
+            used.addAll(subset.nearest());
         }
 
         assertThat(used).hasSize(40);

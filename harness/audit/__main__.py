@@ -21,6 +21,7 @@ from audit.traffic import Load, allow_many_files
 from audit.trials.bench import run_trials
 
 ROOT = Path(__file__).resolve().parents[2]
+CHANGES = ("members", "hosts", "growth")
 OLD_KEYS_ROUNDS = "single-nodes kill-all replaced-disks checkpoints power-loss lost-disks".split()
 
 
@@ -51,7 +52,7 @@ def _options() -> argparse.Namespace:
     add("--faults", type=Path, metavar="CSV", help="what was done during --attach, and when")
     only = parser.add_mutually_exclusive_group().add_argument
     only("--rounds", nargs="+", choices=ROUNDS, metavar="ROUND", help=f"of: {' '.join(ROUNDS)}")
-    only("--changes", action="store_true", help="only the rounds that change the cluster's shape")
+    only("--changes", choices=CHANGES, default="", help="only rounds that change the shape")
     only("--trials", action="store_true", help="only the trials on a quiet cluster")
     only("--crowds", action="store_true", help="only overload, priority, fairness and tickets")
     only("--chores", action="store_true", help="only backup, keys and mistakes with folders")
@@ -108,17 +109,10 @@ def _plan(options: argparse.Namespace, scratch: Path, isolated: bool) -> Plan:
     rounds = options.rounds or (
         OLD_KEYS_ROUNDS if options.old_keys and not options.changes else usual
     )
+    hosts = options.hosts or any(ROUNDS[name].changes == "hosts" for name in rounds)
     earlier = options.upgrade_from and Upgrade(options.upgrade_from.resolve(), options.crash)
     return Plan(
-        tree,
-        scratch,
-        out,
-        _load(options),
-        rounds,
-        isolated,
-        earlier,
-        options.old_keys,
-        options.hosts,
+        tree, scratch, out, _load(options), rounds, isolated, earlier, options.old_keys, hosts
     )
 
 

@@ -56,7 +56,6 @@ class Conductor:
         kind = Fleet if plan.several_hosts else Cluster
         self._cluster = kind(first_tree, plan.scratch / "cluster", topology)
         self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
-        self._lacking |= {} if plan.several_hosts else {"hosts": "needs --hosts"}
         self._skipped: dict[str, str] = {}
         self._failures: list[str] = []
 
@@ -152,7 +151,7 @@ class Conductor:
             self._cluster.up()
 
     def _play(self, name: str, stage: Stage, goodput: Goodput) -> None:
-        if reason := next(filter(None, map(self._lacking.get, ROUNDS[name].needs.split())), ""):
+        if reason := self._lacking.get(ROUNDS[name].needs):
             self._skipped[name] = reason
             self._clock.say(f"{name} is skipped: it {reason}")
             return

@@ -1,4 +1,4 @@
-"""Rounds in which hosts come and go, and replicas move between them. They need `--hosts`."""
+"""Rounds in which hosts come and go, and replicas move between them."""
 
 import re
 import shlex
@@ -21,7 +21,7 @@ RIVALRY_S = 15
 
 
 def _fleet(stage: Stage) -> Fleet:
-    assert isinstance(stage.cluster, Fleet), "these rounds are skipped without --hosts"
+    assert isinstance(stage.cluster, Fleet), "these rounds imply --hosts"
     return stage.cluster
 
 

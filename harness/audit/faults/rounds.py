@@ -131,7 +131,8 @@ class Round:
     play: Callable[[Stage], None]
     needs: str = ""
     only_by_name: bool = False
-    changes: bool = False
+    # The part of --changes to which it belongs.
+    changes: str = ""
 
 
 ROUNDS = {
@@ -156,26 +157,26 @@ ROUNDS = {
         Round(blackout, needs="disks"),
         Round(rolling_restart, only_by_name=True),
         Round(checkpoints, needs="h2load", only_by_name=True),
-        Round(tiers.impossible_changes, changes=True),
-        Round(tiers.resized_tiers, changes=True),
-        Round(seats.dead_zone, changes=True),
-        Round(seats.outvoted_disks, changes=True),
-        Round(seats.changing_voters, changes=True),
-        Round(seats.replaced_replicas, changes=True),
-        Round(hosts.added_host, needs="hosts", changes=True),
-        Round(hosts.interrupted_move, needs="hosts", changes=True),
-        Round(hosts.crashes_in_a_move, needs="hosts", changes=True),
-        Round(hosts.blackout_in_a_move, needs="hosts disks", changes=True),
-        Round(growth.interrupted_growth, changes=True),
-        Round(growth.crashes_in_growth, changes=True),
-        Round(growth.silence_in_growth, needs="network", changes=True),
-        Round(growth.stale_routes, changes=True),
-        Round(growth.storm_in_growth, changes=True),
-        Round(growth.lost_disks_in_growth, changes=True),
-        Round(growth.blackout_in_growth, needs="disks", changes=True),
-        Round(growth.more_groups, changes=True),
-        Round(hosts.rival_changes, needs="hosts", changes=True),
-        Round(hosts.host_turned_back, needs="hosts", changes=True),
-        Round(hosts.missing_host, needs="hosts", changes=True),
+        Round(tiers.impossible_changes, changes="members"),
+        Round(tiers.resized_tiers, changes="members"),
+        Round(seats.dead_zone, changes="members"),
+        Round(seats.outvoted_disks, changes="members"),
+        Round(seats.changing_voters, changes="members"),
+        Round(seats.replaced_replicas, changes="members"),
+        Round(hosts.added_host, changes="hosts"),
+        Round(hosts.interrupted_move, changes="hosts"),
+        Round(hosts.crashes_in_a_move, changes="hosts"),
+        Round(hosts.blackout_in_a_move, needs="disks", changes="hosts"),
+        Round(hosts.rival_changes, changes="hosts"),
+        Round(hosts.host_turned_back, changes="hosts"),
+        Round(hosts.missing_host, changes="hosts"),
+        Round(growth.interrupted_growth, changes="growth"),
+        Round(growth.crashes_in_growth, changes="growth"),
+        Round(growth.silence_in_growth, needs="network", changes="growth"),
+        Round(growth.stale_routes, changes="growth"),
+        Round(growth.storm_in_growth, changes="growth"),
+        Round(growth.lost_disks_in_growth, changes="growth"),
+        Round(growth.blackout_in_growth, needs="disks", changes="growth"),
+        Round(growth.more_groups, changes="growth"),
     )
 }

@@ -68,6 +68,36 @@ For 20 s after a gateway's freeze or start, about two thirds of the booked retri
 
 Once the confined cluster carried 32,000 checkouts a second, the crowds sent 115,000 at a gateway on one CPU. A quarter of the good answers then took over 100 ms, and bystanders beside a hog got 58 to 62%. The limits were left as they are.
 
+## Changes of shape
+
+The rounds were written from the contract before `apply` and `replace` existed, and then aimed by the manual.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Hosts that come and go | A folder and a loopback address for each, with each command run once for each host | Real machines cannot be harmed at a chosen moment without an agent. They get one run with `--attach`. One folder that plays all hosts would never test a stale map. |
+| Hitting the middle of a move | Up to 0.8 s after the command first speaks of slots | Waiting for the new group's leader came too early: three kills in a row landed before any slot had moved. |
+| Whether a change may cost goodput | Every second must hold 90%, except within 15 s of a fault done to a node | Treating the change as a fault would excuse any outage until the command returned. |
+| Old state after a move | 20,000 replays from each load process, refunds of orders that were refunded long ago, and each backup restored and asked the same | The load's own replays and refunds reach back only seconds, so a move that dropped old keys or refunded amounts would have passed. |
+| One run or three | `members`, `hosts` and `growth` | Together they outlast the record's 20 minutes, and end with 42 store nodes on eight cores. |
+
+## Checks that were too kind
+
+A second reading of the audit against the documents found these. Each is now stricter.
+
+| Check | What was wrong |
+|---|---|
+| The final reads | Each waited 60 s, so a store that answered `history_lost` ran the read-back out of time, and the build without syncs came out void. One run in four met that again, and now fails on 4,768 lost writes. |
+| A failed command, or a node that does not return | It made the run void. It now fails it. |
+| Forged tickets | They came early, when a true ticket is refused too. They would have been turned away even if nobody had checked them. They now come on time, with a key that has no slot. |
+| Tickets at their own gateway | No row judged them, so the default run missed that 37 to 60% were let in after any fault of a gateway, a gentle restart included. |
+| Coming when told | Any fault of any gateway excused it. Now only the loss of all of them does. |
+| Waiting | Any answer within the deadline passed. The manual says that nobody waits much longer than the stall. |
+| Private files | A closed cluster folder covered for everything in it. Backups, and a start after a careless copy, were not looked at. |
+| The crowds | Compiling ended the first search at half the capacity, so "three times" was under two. Three senders could not have sent more. A search is now thrown away first, and up to eight send. |
+
+One check became more exact instead. The old keys expected every key to be paid in the end, so a starved sender also showed as thousands of wrong balances. A key that was only ever
+refused must now be unpaid, and one in doubt may be either. Going unanswered is still a break.
+
 ## It can fail
 
 The results with planted defects are in [the audit's page](results-0.3.0.md#broken-builds). With `no-key-check`, the old keys found 95% of their returns wrong.
@@ -129,5 +159,7 @@ After a power cut a replica would not start, over empty table files. They were e
 been restored a minute before, with `cp` and no `sync`. All that the node had written itself was whole. The audit's own old disks did the same once, and are now synced.
 
 On several machines, 21 writes seemed to have been applied behind frozen ledgers. One machine's clock was 25 ms off; with the faults' times corrected, none was.
+
+A new host would not start after a power cut, over an empty key. The audit had copied its folder without a `sync`, as the manual's recipe did.
 
 A record that was judged while its accounts were still being read back showed thousands of lost writes. `--check` now refuses an unfinished record.

@@ -25,10 +25,12 @@ final class ClusterDir {
         return Cluster.open(dir);
     }
 
-    /** With the map that running nodes have, since this machine may have missed a change. */
+    /** With the newest map. Nodes that run here keep the folder's current; without any, it may have missed a change. */
     Cluster openCurrent() {
         Cluster cluster = open();
-        hearsFromNodes(cluster);
+        if (!cluster.anyRunning()) {
+            hearsFromNodes(cluster);
+        }
         return cluster;
     }
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.change.Replacement;
 import java.util.List;
 import java.util.Optional;
@@ -16,11 +17,19 @@ final class ReplaceCommand implements Runnable {
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "A name such as store-2; at most one of each group.")
     private List<String> nodes = List.of();
 
-    @Option(names = "--host", paramLabel = "H", description = "Where to rebuild it. Default: on the host that had it.")
+    @Option(
+            names = "--host",
+            paramLabel = "H",
+            description = "Where to rebuild it; a new host must be in topology.yaml. Default: on the host that had it.")
     private Optional<String> host = Optional.empty();
 
     @Override
     public void run() {
-        new Replacement(dir.open(), new Progress()).run(nodes, host);
+        Cluster cluster = dir.open();
+        // A folder that has never started a node is a fresh copy, on the machine that is to take them.
+        Cluster here = host.filter(_ -> cluster.host().isEmpty() && !cluster.anyRunning())
+                .map(cluster::asHost)
+                .orElse(cluster);
+        new Replacement(here, new Progress()).run(nodes, host);
     }
 }

@@ -313,6 +313,10 @@ public final class Cluster {
         });
     }
 
+    public boolean anyRunning() {
+        return localSlots().stream().anyMatch(slot -> pid(slot).isPresent());
+    }
+
     /** Whether the slot's own process runs, and not an earlier one of its name that is on its way out. */
     public boolean runs(Slot slot) {
         return pid(slot).isPresent() && NodeConfigs.launchedFor(folder, slot);

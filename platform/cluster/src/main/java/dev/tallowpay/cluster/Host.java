@@ -27,7 +27,7 @@ public record Host(String name, String address, Set<Tier> tiers) {
         return new Host(machine.name(), machine.address(), machine.tiers());
     }
 
-    Machine asMachine() {
+    public Machine asMachine() {
         return new Machine(name, address, tiers);
     }
 }

@@ -59,7 +59,9 @@ class HostsTest extends CommandTest {
     @Test
     void afterAColdStartWithoutAMachineStatusNamesTheCommandThatBringsServiceBack() throws IOException {
         Path a = dir.resolve("a");
+        Path d = dir.resolve("d");
         initThreeHosts(2);
+        copy(a, d);
         upOnHosts("a", "b", "c");
         List<Order> acknowledged;
         try (TestCluster cluster = TestCluster.up(Cluster.open(a));
@@ -81,7 +83,13 @@ class HostsTest extends CommandTest {
 
         try (TestCluster cluster = TestCluster.up(Cluster.open(a))) {
             assertThat(acknowledged).allMatch(order -> order.settle(cluster).replayed());
-            tallowpay("replace", "--dir", a, "store-2", "--host", "a").ok();
+            assertRefused("add it to topology.yaml", "replace", "--dir", d, "store-2", "--host", "d");
+            Files.writeString(
+                    d.resolve("topology.yaml"),
+                    Files.readString(dir.resolve("t.yaml")).replace("c: 127.0.0.4", "d: 127.0.0.5"));
+            assertThat(tallowpay("replace", "--dir", d, "store-2", "--host", "d")
+                            .ok())
+                    .contains("store-2 has been rebuilt on d");
             // The machine turns up again, with its old map and its old data.
             upOnHosts("c");
             assertThat(Cluster.open(dir.resolve("c")).localSlots())

@@ -9,6 +9,7 @@ import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 
 /** What a running cluster cannot change to. It is refused before anything has changed. */
@@ -30,22 +31,24 @@ final class Limits {
         }
         requireSame("tls", current.tls(), next.tls());
         requireSame("public_admin", current.publicAdmin(), next.publicAdmin());
-        requireSame(
-                "being on loopback",
-                current.hosts().getFirst().isLoopback(),
-                next.hosts().getFirst().isLoopback());
         int basePort = current.basePort()
                 .orElse(cluster.slots(Tier.GATEWAY).getFirst().url().getPort());
         requireSame("base_port", basePort, next.basePort().orElse(basePort));
-        for (Host host : next.hosts()) {
-            if (new InetSocketAddress(host.address(), 0).isUnresolved()) {
-                throw new InputException("host %s: %s cannot be resolved".formatted(host.name(), host.address()));
-            }
-        }
+        checkHosts(cluster, next.hosts());
         Optional<String> stranger = cluster.host()
                 .filter(name -> next.hosts().stream().map(Host::name).noneMatch(name::equals));
         if (stranger.isPresent() && !cluster.hasBeenHost(stranger.get())) {
             throw new InputException("no host '" + stranger.get() + "' in the topology");
+        }
+    }
+
+    static void checkHosts(Cluster cluster, List<Host> hosts) {
+        boolean loopback = cluster.topology().hosts().getFirst().isLoopback();
+        for (Host host : hosts) {
+            requireSame("being on loopback", loopback, host.isLoopback());
+            if (new InetSocketAddress(host.address(), 0).isUnresolved()) {
+                throw new InputException("host %s: %s cannot be resolved".formatted(host.name(), host.address()));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.FreePorts;
+import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Planner;
 import dev.tallowpay.cluster.Slot;
@@ -81,20 +82,22 @@ public final class Replacement {
                 .orElseThrow(() -> new InputException(name + " has no seat yet; run 'apply' again"));
     }
 
+    /** The folder's topology.yaml may have been given a new host, which no map knows yet. */
     private Machine machine(String name) {
-        List<Machine> machines = cluster.map().machines().stream()
-                .filter(machine -> machine.tiers().contains(Tier.STORE))
+        List<Host> hosts = Cluster.wantedTopology(cluster.dir()).hosts().stream()
+                .filter(host -> host.tiers().contains(Tier.STORE))
                 .toList();
-        return machines.stream()
-                .filter(machine -> machine.name().equals(name))
+        Host chosen = hosts.stream()
+                .filter(host -> host.name().equals(name))
                 .findAny()
                 .orElseThrow(() -> new InputException(
-                        "no host '%s' takes the store tier; %s do. For a new host, run this without --host and then 'apply' a topology that has it"
+                        "no host '%s' takes the store tier; add it to topology.yaml, or choose from %s"
                                 .formatted(
                                         name,
-                                        Patience.brief(machines.stream()
-                                                .map(Machine::name)
-                                                .toList()))));
+                                        Patience.brief(
+                                                hosts.stream().map(Host::name).toList()))));
+        Limits.checkHosts(cluster, List.of(chosen));
+        return chosen.asMachine();
     }
 
     private static Map<Posting, Machine> seats(ClusterMap map, List<Posting> lost, Optional<Machine> machine) {

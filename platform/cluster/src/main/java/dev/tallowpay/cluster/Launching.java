@@ -1,7 +1,11 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.files.Folders;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What must be true, and be on disk, before any node of a folder starts. The caller holds the folder's lock. */
 final class Launching {
@@ -20,6 +24,9 @@ final class Launching {
         requireOwnPorts(folder, local);
         Secrets.complete(folder);
         Privacy.enforce(folder);
+        if (!starting.isEmpty() && !new Processes(folder).anyRunning()) {
+            sync(folder);
+        }
         folder.keep(layout.map());
         NodeConfigs.write(folder, topology, starting);
         return new JvmCommand(
@@ -38,5 +45,29 @@ final class Launching {
                     "a node of another folder answers at " + slot.adminUrl() + ", so " + folder.dir()
                             + " may be a copy of a running cluster; it needs ports of its own, which 'up' finds unless base_port fixes them");
         });
+    }
+
+    /** The folder may have just been copied here, and a replica whose keys a power cut takes away cannot come back. */
+    private static void sync(Folder folder) {
+        try {
+            for (Path dir : Stream.of("tls", "map", ".")
+                    .map(folder.dir()::resolve)
+                    .filter(Files::exists)
+                    .toList()) {
+                try (Stream<Path> entries = Files.list(dir)) {
+                    for (Path file : entries.filter(Launching::isLasting).toList()) {
+                        Folders.sync(file);
+                    }
+                }
+                Folders.sync(dir);
+            }
+        } catch (IOException e) {
+            throw new ClusterException("cannot sync " + folder.dir(), e);
+        }
+    }
+
+    /** Another command's draft may be gone in a moment. */
+    private static boolean isLasting(Path file) {
+        return Files.isRegularFile(file) && !file.toString().endsWith(".draft");
     }
 }

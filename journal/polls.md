@@ -33,3 +33,5 @@ That costs no memory and no second cache miss, and the gossip needs no new recor
 
 That a count of refused first attempts is the debt. During the stall most new polls are taken for retries, so they must be counted by the first attempts that go missing. Our first rule for that took any token that happened to be there,
 and ran up debt exactly as fast as the spare paid it.
+
+Our first rule for forgiving counted the last 512 reads. The outside audit then saw 2 to 4% of first attempts refused for a minute after any small fault, at a few reads a second. It now goes by time, and 20 reads a second are always expected and forgiven.

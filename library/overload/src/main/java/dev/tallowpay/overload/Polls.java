@@ -23,23 +23,29 @@ final class Polls {
     /** While fewer reads are refused for each new one, their callers have evidently given up, and each new one pays for one. */
     private static final double FEW_REFUSED = 0.1;
 
-    /** In new reads. */
-    private static final double MEMORY = 512;
+    /** So many reads a second, at all servers together, are no danger: they are always expected, and always forgiven. */
+    private static final double HARMLESS_RATE = 20;
 
     private final UsualRate usual = new UsualRate();
     private final Trickle expected;
-    private double perSecond;
+    private final RateMeter arrivals;
+    private final RateMeter refusals;
+    private double harmlessPerNano;
+    private double perSecond = -1;
     private double surePart = 1;
-    private double refusedShare;
 
     /** Reads that were left unanswered, less the retries that have been answered since. */
     private double owed;
 
     private long owedSince;
+    private long forgivenAt;
 
     Polls(long now) {
-        expected = new Trickle(0, 0, now);
+        expected = new Trickle(0, HARMLESS_RATE, now);
+        arrivals = new RateMeter(now);
+        refusals = new RateMeter(now);
         owedSince = now;
+        forgivenAt = now;
     }
 
     /** Says whether a poll counts as new. */
@@ -50,21 +56,23 @@ final class Polls {
     /** Counts any unmarked read that is taken to be new, at one of so many servers. */
     void arrived(long now, int servers) {
         expected.tryTake(now);
-        refusedShare -= refusedShare / MEMORY;
+        arrivals.record(now);
         if (owing(now)) {
             usual.undercounted();
-            owed += refusedShare < FEW_REFUSED ? -1 : 1 / surePart - 1;
+            owed += refusals.perSecond(now) < FEW_REFUSED * arrivals.perSecond(now) ? -1 : 1 / surePart - 1;
         }
         usual.record(now, 1);
         if (usual.perSecond(now) != perSecond) {
             perSecond = usual.perSecond(now);
             surePart = Allowance.surePart(perSecond * servers);
-            expected.adjust(perSecond * surePart, 5 + Math.sqrt(perSecond), now);
+            double harmless = HARMLESS_RATE / servers;
+            harmlessPerNano = harmless / 1e9;
+            expected.adjust(Math.max(harmless, perSecond * surePart), 5 + harmless + Math.sqrt(perSecond), now);
         }
     }
 
     void leftUnanswered(boolean takenForNew, long now) {
-        refusedShare += 1 / MEMORY;
+        refusals.record(now);
         if (takenForNew || expected.tryTake(now, MISSING_PART)) {
             owed = SLACK + (owing(now) ? owed : 0);
             owedSince = takenForNew ? now : owedSince;
@@ -76,6 +84,8 @@ final class Polls {
     }
 
     private boolean owing(long now) {
+        owed = Math.max(0, owed - harmlessPerNano * (now - forgivenAt));
+        forgivenAt = now;
         return owed > 0 && now - owedSince < OWED_NANOS;
     }
 }

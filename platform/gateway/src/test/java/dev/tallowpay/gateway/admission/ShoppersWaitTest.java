@@ -165,6 +165,17 @@ class ShoppersWaitTest {
         assertThat(polls.firstTime(62, 68)).isGreaterThan(0.99);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 40, 200})
+    void lightPollingIsServedAsBeforeSoonAfterAStall(int perSecond) {
+        Shop shop = shop(2, 2, RATE);
+        Crowd polls = shop.crowd(Manner.RUDE, t -> t < 1 ? 0 : perSecond).polling(20);
+        shop.backend.freeze(2, 10, 12);
+        shop.bench.runUntil(70 * SECOND);
+
+        assertThat(polls.firstTime(35, 68)).isEqualTo(1);
+    }
+
     @Test
     void aSecondStallOnAFullQueueRefusesNobody() {
         Shop shop = shop(2, 2, RATE);

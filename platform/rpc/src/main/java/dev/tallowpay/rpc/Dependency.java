@@ -22,7 +22,10 @@ final class Dependency implements Service {
     private final List<Way> ways = new ArrayList<>();
 
     private boolean staffing;
-    private double callsPerS;
+
+    /** Until it is measured, a route that changes to shifts staffs every post, as it did without them. */
+    private double callsPerS = Double.POSITIVE_INFINITY;
+
     private long calls;
     private long countedSince;
 
@@ -91,6 +94,8 @@ final class Dependency implements Service {
         Subset subset = Subset.of(node.roster(), node.self(), tier, shard);
         if (subset.worksInShifts() && !staffing) {
             staffing = true;
+            calls = 0;
+            countedSince = node.loop().nanos();
             node.loop().every(STAFFING_PERIOD, this::staff);
         }
         return subset;

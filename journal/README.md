@@ -121,6 +121,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The baseline](baseline.md): the first build that passed the stall.
 - [Full size](full-size.md): 250 processes on one machine.
 - [A thousand](thousand.md): 1,000 processes on one machine.
+- [A thousand on many](thousand-on-many.md): the same on 24 machines, and why refusals took two seconds.
+- [A million](million.md): checkouts a second, and how throughput grows with machines.
 - [Several machines](several-machines.md): the first runs, and real faults.
 - [Scaling](scaling.md): what sets the tail on many machines.
 - [The results of 0.3.0](results-0.3.0.md): capacity, the fault matrix, rivals and the audit.

@@ -37,7 +37,7 @@ These runs predate the fix to `PeerClock` in [full-size.md](full-size.md), and t
 
 ## Decision
 
-Shifts everywhere, in teams of twelve across machines, and of **four on one machine**. There a further node brings no CPU, and compiling for it takes
+Shifts everywhere, in teams of twelve across machines, and of **four on one machine**. (A subset that is one machine of several [now has four too](thousand-on-many.md#a-cheaper-layout).) There a further node brings no CPU, and compiling for it takes
 about 3 CPU-seconds. So on one machine the peak is not spread evenly: 40 of the 120 pricing nodes and 20 of the 60 ledgers carry it, and the
 rest are linked spares. Each 10,000 calls a second in a lane open another post, with a team of its own, until all are at work. Lanes of up to three
 nodes, as in `small` and `compact`, work as they did. The even layout is the commit "Work long lanes in shifts, lend catalogs, and let idle links rest".

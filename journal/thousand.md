@@ -62,3 +62,28 @@ was kept. It raised capacity by a quarter, the drill's rate rose with it, and th
 
 Spread the news of unanswered keys more cheaply. Rehearse the working nodes of the inner tiers before `up` returns. Let a leader that is only short of CPU keep its lead. Refusals need
 a p99 of 20 ms, and took 28 to 31 even at 120 a second.
+
+## With 0.4.0
+
+One run each on an otherwise idle 32-core EPYC virtual machine, on `b0f60dc2`. The old build was not run beside it.
+
+| Drill | Offered/s | Outcome |
+|---|--:|---|
+| `ledger-stall` on `thousand` | 2,327 | **Fail:** 1.201x at the store, and 96.1% finished. Refusal p99 16 ms. It started in 51 s. |
+| `peak` on `tallowpay` | 80,000 | Pass: p99 36 ms, 168 CPU-µs, 1.17x, 100% finished, refusal p99 11 ms. |
+| `peak` again, twice | 80,000 | No result: we lost the output of one, and cut the other off for lack of time. |
+| `starved-machine` on `tallowpay`, `--capacity 94118` | 80,000 | **Fail:** five promises held, but after its 15 s of warm-up only 56% of the checkouts were applied, and 64% of the fault's finished. |
+
+The search on `thousand` held 2,991 a second, against 6,500 for 0.3.0 on another machine. The cluster took 19 cores at 2,327 a second, so **the fixed cost of a node is not cured.**
+
+An idle cluster of 46 nodes, 25 s after its start, on a busy machine, in CPU-ms a second for each node. One run each.
+
+| | Gateway | Pricing | Ledger | Store | Scaled to 1,000, in cores |
+|---|--:|--:|--:|--:|--:|
+| Before | 17.0 | 4.6 | 8.7 | 39 | 11.7 |
+| A plainer look at the key files; monitors freed every 10 s, not four times a second | 15.6 | 2.7 | 7.3 | 41 | 10.5 |
+
+What is left is a gateway's tick, which dates its input, and the stores' heartbeats and settlement pulls: about 110 wake-ups a second in each, and their compilation.
+
+**The compiler.** `thousand` had C1 alone, which is dear on [24 machines](thousand-on-many.md). With a quarter of it on one 8-core machine, C1 started in 62 s and held 436 a second. C2 took 79 and 81 s, and held 56 and 132.
+So the launcher leaves C2 out where there are over 16 nodes to a core. Nothing was measured between 8 and 31.

@@ -1,4 +1,4 @@
-# The 4 s ledger stall at 70% of million.yaml. Checking it takes 25 GB of disk.
+# The 4 s ledger stall at 70% of million.yaml. Checking it takes about 25 GB of disk.
 warm_up: 40s
 market: {merchants: 50_000, products_per_merchant: 20}
 populations:

@@ -1,4 +1,4 @@
-# A million checkouts a second. With hosts.yaml it takes about 21 machines, and 6 more that send the load.
+# A million checkouts a second, for hosts.yaml with over 20 machines and 8 more that send the load. See journal/million.md.
 warm_up: 40s
 duration: 20s
 market: {merchants: 50_000, products_per_merchant: 20}

@@ -106,13 +106,13 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    /** TLS would wait to say goodbye, even on a socket that never connected. */
+    /** TLS would wait to say goodbye, even in the middle of its handshake. */
     private static void hangUp(Channel socket) {
-        ChannelHandlerContext belowTls = socket.pipeline().firstContext();
-        if (socket.isActive() || belowTls == null) {
+        SslHandler handler = socket.pipeline().get(SslHandler.class);
+        if (handler == null || handler.handshakeFuture().isSuccess()) {
             socket.close();
         } else {
-            belowTls.close();
+            socket.pipeline().context(handler).close();
         }
     }
 

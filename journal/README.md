@@ -39,6 +39,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A gateway's cost](gateway-cost.md): the CPU of one request.
 - [Every endpoint](endpoints.md): small and large inputs, against 0.3.0.
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
+- [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*
 - [A woken gateway](woken-gateway.md): what it does with a backlog.

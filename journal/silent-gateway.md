@@ -27,6 +27,8 @@ within 30 s. With 90 s of patience all finished, in every cell. The table is fro
 
 ## When to look
 
+*The client has since gone back to looking after the timeout: see [a connection for each device](a-connection-each.md#a-late-answer-cost-a-handshake).*
+
 Looking after the timeout is simplest, and was built first in the Java client. It is biased: devices that time out just as the
 fleet comes back find every other gateway well, and hurry. That takes a third of the margin in the case that has least. Looking
 while the answer is overdue has no such bias, because a fleet that is back by then also answers the attempt.

@@ -1,5 +1,5 @@
 # For 2 million devices that each hold a connection, where a process may open only 20,000 files. Two thirds of these
-# gateways can hold them all. journal/a-connection-each.md has the measurements.
+# gateways can hold them all. journal/a-connection-each.md has runs of up to half that size.
 opening_credit: 100_000_000
 tls: true
 gateway: {nodes: 180, turn_pause: 4ms}

@@ -44,18 +44,11 @@ final class JvmCommand {
     private static final List<String> SERIAL = List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=1");
 
     /**
-     * After a stall a gateway holds seconds of requests, and every collection copies the newest of them. Small young
-     * collections, and old ones that do not stop the loop, keep that under the time in which a refusal is promised. See
-     * journal/waiting-and-the-collector.md.
+     * Every young collection of a gateway copies the requests in flight, and after a stall the newest of those that wait. A
+     * smaller young generation is collected so often that latency, and so the copying, feeds on itself. A larger one makes
+     * the pauses after a stall too long. See journal/waiting-and-the-collector.md.
      */
-    private static final List<String> SHORT_PAUSES = List.of(
-            "-XX:+UseG1GC",
-            "-XX:ActiveProcessorCount=2",
-            "-XX:MaxGCPauseMillis=20",
-            // G1 would in time touch all of a heap that it was given at the start.
-            "-Xms192m",
-            "-XX:NewSize=32m",
-            "-XX:MaxNewSize=64m");
+    private static final int GATEWAY_YOUNG_MIB = 128;
 
     /** Memory for speed. Netty would otherwise take a heap of 512 MiB for a small one, and stop pooling its larger buffers. */
     private static final List<String> ROOMY =
@@ -109,9 +102,20 @@ final class JvmCommand {
     /** Untouched heap costs no memory, so only the young generation, which is all touched, is kept small. */
     private static List<String> collectorFlags(Tier tier, int heapMib) {
         return tier == Tier.GATEWAY && heapMib >= ROOMY_HEAP_MIB
-                ? SHORT_PAUSES
+                ? shortPauses(Math.min(GATEWAY_YOUNG_MIB, heapMib / 8))
                 : Stream.concat(SERIAL.stream(), Stream.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 8 + "m"))
                         .toList();
+    }
+
+    private static List<String> shortPauses(int youngMib) {
+        return List.of(
+                "-XX:+UseG1GC",
+                "-XX:ActiveProcessorCount=2",
+                "-XX:MaxGCPauseMillis=20",
+                // G1 would in time touch all of a heap that it was given at the start.
+                "-Xms" + (youngMib + 192) + "m",
+                "-XX:NewSize=" + youngMib * 7 / 8 + "m",
+                "-XX:MaxNewSize=" + youngMib + "m");
     }
 
     ProcessBuilder of(Slot slot, Launch launch) {

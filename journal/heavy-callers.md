@@ -26,3 +26,8 @@ were 45 minutes apart, the store had become cheaper, and the cluster now carried
 `flash-crowd` has not passed as a whole.
 
 A refusal that knows its merchant costs 3.2 µs of HTTP work against 4.4 for serving, since the body must be parsed. Only a crowd that can be recognised by its headers could be refused much more cheaply.
+
+## The end of a queue
+
+A queue must shrink once its path is open. Beside a lasting crowd that limit came to bind some 15 s after a stall, and then refused whoever came next: up to a third of the bystanders, in 4 simulated seeds of 7.
+A heavy caller now stops half a second's traffic short of the limit, and no bystander was refused in any of them.

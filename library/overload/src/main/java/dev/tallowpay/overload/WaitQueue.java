@@ -90,7 +90,8 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
             room = waiting.size() + perNano * SLACK_NANOS;
         }
         double part = heavy ? FairShare.CONTENDED : 1;
-        if ((!closed && waiting.size() >= room) || !memory.fits(waiter.bytes(), part)) {
+        double keptForOthers = heavy ? perNano * SLACK_NANOS / 2 : 0;
+        if ((!closed && waiting.size() + keptForOthers >= room) || !memory.fits(waiter.bytes(), part)) {
             return heavy ? Offer.UNFAIR : Offer.FULL;
         }
         memory.add(waiter.bytes());

@@ -53,7 +53,7 @@ final class CacheLoader implements AutoCloseable {
         thread.shutdown();
     }
 
-    /** For the applying thread, between entries. Returns whether more may come. */
+    /** For the applying thread, between commands. Returns whether more may come. */
     boolean poll() {
         boolean last = thread.isTerminated();
         for (int left = loaded.size(); left > 0; left--) {

@@ -132,10 +132,16 @@ final class HeadCache {
             return false;
         }
         prefetch(keys);
-        for (int i = 0; i < keys.size(); i++) {
-            long hash = StorageKeys.hash(keys.get(i));
-            if (!replaced.get(bitOf(hash))) {
-                store(keys.get(i), hash, values.get(i));
+        long[] hashes = new long[keys.size()];
+        Arrays.setAll(hashes, i -> StorageKeys.hash(keys.get(i)));
+        // In a loop of their own, these misses of the processor's cache overlap.
+        boolean[] stale = new boolean[hashes.length];
+        for (int i = 0; i < hashes.length; i++) {
+            stale[i] = replaced.get(bitOf(hashes[i]));
+        }
+        for (int i = 0; i < hashes.length; i++) {
+            if (!stale[i]) {
+                store(keys.get(i), hashes[i], values.get(i));
             }
         }
         return true;

@@ -79,9 +79,8 @@ public final class RocksStateMachine implements StateMachine {
         if (logTimeMillis > shard.appliedTimeMillis()) {
             appliedAtNanos = System.nanoTime();
         }
-        opened.warmup().poll();
         shard.beginEntry(index, term, logTimeMillis);
-        List<byte[]> answers = shard.write(commands, answer);
+        List<byte[]> answers = shard.write(commands, answer, opened.warmup()::poll);
         opened.flusher().poll();
         return answers;
     }

@@ -91,10 +91,15 @@ final class Shard {
         keys.forgetDue(logTimeMillis);
     }
 
-    /** Runs commands of the current entry, and returns their answers if they are wanted. */
-    List<byte[]> write(List<byte[]> commands, boolean answer) {
+    /**
+     * Runs commands of the current entry, and returns their answers if they are wanted.
+     *
+     * @param between run before every few commands. It must change no answer
+     */
+    List<byte[]> write(List<byte[]> commands, boolean answer, Runnable between) {
         List<byte[]> answers = new ArrayList<>(answer ? commands.size() : 0);
         for (int from = 0; from < commands.size(); from += PREFETCHED) {
+            between.run();
             List<byte[]> some = commands.subList(from, Math.min(commands.size(), from + PREFETCHED));
             List<@Nullable FlatTransfer> transfers = new ArrayList<>(some.size());
             some.forEach(command -> transfers.add(asTransfer(command)));

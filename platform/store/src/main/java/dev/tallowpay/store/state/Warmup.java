@@ -18,7 +18,7 @@ final class Warmup implements AutoCloseable {
         }
     }
 
-    /** Call it between entries. */
+    /** Call it often, between commands. Loading comes first, since a write that misses the cache costs as much as many offers. */
     void poll() {
         loaders.removeIf(loader -> !loader.poll());
     }

@@ -53,3 +53,33 @@ voided a run, so such scenarios get three eighths, and measure their capacity on
 
 Three eighths are not always enough. On 7 + 5 cores of a virtual machine that was short of CPU, `flash-crowd` kept up at 328,000 attempts a second. `overload` on a capacity of 120,600 offered only 274,000 of its 362,000,
 and had not ended after 330 s. Its three loops are the likely limit. A fast cluster's overload needs hosts that only send load.
+
+## Callers who wait
+
+`all-waiting-10s` and `half-waiting-10s` were void in five runs of six, with a lag of 0.3 to 5.9 s at p99. I suspected the scan of connections and the table of streams. The profile of the loops was flat, and `top` showed the cause: ZGC's threads had over half
+of the generator's two cores. The collection every second, which had cured an earlier stall, marked and copied 600,000 waiting callers of a dozen objects each, and soon ran without a break.
+
+Each row is one run at 63,000 a second, on 8 cores of an AMD EPYC, mostly virtual machines that differ in speed.
+
+| `half-waiting-10s` | Lag at p99, and at worst (ms) |
+|---|---|
+| As it was | 420, 685 |
+| Fewer objects for a waiting call, and a touched heap of 8 GiB that is collected when full: ZGC, one thread | 7.6, 53 |
+| The same with generational Shenandoah and huge pages | 6.4, 23 |
+| **As shipped:** ZGC, with a soft limit that follows the rate | 3.7, 24 |
+
+`all-waiting-10s` had 4.2 and 2.4 ms at p99 in two runs. The fewer objects and the rarer collections were not timed apart. Shenandoah marked twice as fast, but some JDKs lack it, and it did worse in the overload below.
+The price is memory: touching 6 GiB takes up to 20 s on a fresh virtual machine.
+
+**A lasting overload is still void on 8 cores.** `overload` was cut to 130 s, at 210,000 requests and 230,000 attempts a second, with three cores for the generator. Some 4 million callers then wait to retry.
+
+| Each on top of the last | Result |
+|---|---|
+| Rare collections | The heap filled after 30 s, and the generator stood still. |
+| Long waiters kept as bytes beside their `Intention`: one object for seven | The same after 30 s. Two loops were full, at 8 us an attempt. |
+| A third loop | Kept up for 85 s with lapses, and then stood still. |
+| **Their benches span 32 ms, not 4,** since appending to thousands of benches missed the cache: 12% of the profile | Ran to the end, with a lag of 873 ms at p99. The gateway had changed too. |
+| Not kept: Shenandoah | Fell behind after 15 s. |
+| Not kept: the collector's threads at nice 12 | Stood still after 35 s, waiting for memory. |
+
+The loops take 2.1 to 2.3 of the three cores, and a collection takes a whole one while it lasts. It needs a fourth core, or a third off an attempt. Ten minutes were not tried: 130 s filled 10 GB of disk.

@@ -17,7 +17,10 @@ The short queue then carried less than the deep one would have, so the best neve
 | The deep queue must fail for 3 s on end, and what it carries meanwhile counts as the best | Ends the trap. But the audit asks for short latency from 2 s into an overload, and 16 to 72% of its good answers then took over 100 ms. |
 | **The same, but half a second if the deep queue carries no more than 1.5 times the old best** | Then the old best was a real limit, and there is nothing to learn. |
 
-A short queue that carries under half of the best is now doubled; it was a quarter.
+The short trial let the trap back in for cold clusters: two matrix drills of six applied 57% and 85% of their first checkouts. A gateway had always waited 20 s from its start before swamping, but a JVM warms with load and not with time,
+and these had stood idle for most of that. Only time under load now counts.
+
+The price is in the outside audit. Its store on one CPU carries about 60% of "three times capacity" with a deep queue, which is now taken for a mild overload: 89% of good answers took over 100 ms. The trap had hidden that.
 
 The matrix's warm-up was not lengthened. [The results](../docs/results.md) have its figures, and [the entry on overdue calls](overdue-calls.md#what-each-gains) a run without this change.
 

@@ -38,7 +38,7 @@ public final class Swamping {
     private static final double MEMORY_NANOS = 300e9;
 
     /** Throughput this far below the best shows a queue that is not of our making, which no lower limit will shorten. */
-    private static final double COLLAPSE = 0.5;
+    private static final double COLLAPSE = 0.25;
 
     /** After a collapse, before shorter targets are tried again; and so long under load at the start, in which all warms up. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();

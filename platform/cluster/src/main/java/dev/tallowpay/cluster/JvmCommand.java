@@ -44,9 +44,9 @@ final class JvmCommand {
     private static final List<String> SERIAL = List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=1");
 
     /**
-     * Every young collection of a gateway copies the requests in flight, and after a stall the newest of those that wait. A
-     * smaller young generation is collected so often that latency, and so the copying, feeds on itself. A larger one makes
-     * the pauses after a stall too long. See journal/waiting-and-the-collector.md.
+     * Every young collection of a gateway copies the requests in flight. Collected too often, latency and so the copying
+     * feeds on itself. After a stall it also copies the newest of those that wait, and G1 then shrinks the generation to
+     * keep its pauses short. See journal/waiting-and-the-collector.md.
      */
     private static final int GATEWAY_YOUNG_MIB = 128;
 
@@ -111,10 +111,10 @@ final class JvmCommand {
         return List.of(
                 "-XX:+UseG1GC",
                 "-XX:ActiveProcessorCount=2",
-                "-XX:MaxGCPauseMillis=20",
+                "-XX:MaxGCPauseMillis=35",
                 // G1 would in time touch all of a heap that it was given at the start.
                 "-Xms" + (youngMib + 192) + "m",
-                "-XX:NewSize=" + youngMib * 7 / 8 + "m",
+                "-XX:NewSize=32m",
                 "-XX:MaxNewSize=" + youngMib + "m");
     }
 

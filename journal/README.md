@@ -76,6 +76,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 ## Stored state
 
 - [A payment is one record](payment-journal.md): format 2, its journal and its indexes.
+- [Growth](growth.md): moving slots between groups while they serve.
 - [Checkout rows](checkout-rows.md): what a checkout writes. *Superseded by [the payment journal](payment-journal.md).*
 - [Owner heads](owner-heads.md): one cached record for each owner. *For accounts, superseded by [the payment journal](payment-journal.md).*
 - [The write buffer](write-buffer.md): in place of RocksDB's memtable.

@@ -1,7 +1,6 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Host;
-import dev.tallowpay.raft.Membership;
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
@@ -74,7 +73,7 @@ public final class Replica implements Role {
 
     private Raft.State role = Raft.State.REJOINING;
     private Standing standing = Standing.STANDBY;
-    private @Nullable Membership membership;
+    private List<Integer> voters = List.of();
     private String problem = "";
     private long ticks;
     private boolean ticked;
@@ -267,9 +266,9 @@ public final class Replica implements Role {
             LOG.log(Level.INFO, "Shard {0}: {1} in term {2}", peers.shard(), role, raft.term());
             metrics.publish(currentStatus());
         }
-        if (raft.admitted() && !raft.membership().equals(membership)) {
-            membership = raft.membership();
-            LOG.log(Level.INFO, "Shard {0}: the voters are {1}", peers.shard(), peers.names(membership.voters()));
+        if (raft.admitted() && !raft.membership().voters().equals(voters)) {
+            voters = raft.membership().voters();
+            LOG.log(Level.INFO, "Shard {0}: the voters are {1}", peers.shard(), peers.names(voters));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.raft;
 
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -29,21 +30,31 @@ final class DeclaredLoss {
     }
 
     /**
-     * The membership by which to elect a leader, who then opens its term with it. Two voters of three are a quorum as they
-     * are. The survivor of a pair holds all that the pair committed, and takes the successor as its partner. But if there
-     * is a witness, that may have gained a vote and gone on with the lost one, so it must be the partner.
+     * The membership by which this replica and a peer would elect a leader, who then opens its term with it. Two voters of
+     * three are a quorum as they are. The survivor of a pair holds all that the pair committed, so any replica will do as
+     * its new partner. But a witness may have gained a vote and gone on with the lost one, so then it must be that.
      */
-    Membership applyTo(Membership membership) {
+    Membership applyTo(Membership membership, int peer) {
         List<Integer> lost = lostOf(membership);
-        if (!membership.isPair()
-                || lost.size() != 1
-                || !membership.votes(lost.getFirst())
-                || membership.votes(successor)) {
+        if (!membership.isPair() || lost.size() != 1 || !membership.votes(lost.getFirst())) {
             return membership;
         }
-        return membership.hasWitness()
-                ? membership.withVoter(membership.witness()).withWitness(lost.getFirst())
-                : membership.withVoter(successor).withWitness(lost.getFirst()).withoutWitness();
+        if (membership.hasWitness()) {
+            return membership.withVoter(membership.witness()).withWitness(lost.getFirst());
+        }
+        int partner = membership.votes(self) ? peer : self;
+        return membership.votes(partner) || membership.fences(partner) || covers(partner)
+                ? membership
+                : membership.withVoter(partner).withWitness(lost.getFirst()).withoutWitness();
+    }
+
+    /** The same, with the first of these peers that makes a difference. */
+    Membership applyTo(Membership membership, Collection<Integer> peers) {
+        return peers.stream()
+                .map(peer -> applyTo(membership, peer))
+                .filter(changed -> !changed.equals(membership))
+                .findFirst()
+                .orElse(membership);
     }
 
     private List<Integer> lostOf(Membership membership) {

@@ -88,7 +88,7 @@ final class Election {
 
     /** Starts a pre-vote. On a slow disk the last election is left to finish first. */
     void stand(boolean byInvitation) {
-        if (rejoin.caughtUp() && log.ballotDurable() && member.electors().votes(self)) {
+        if (rejoin.caughtUp() && log.ballotDurable() && !member.electors().isEmpty()) {
             preVoting = true;
             invited = byInvitation;
             retrySoon();
@@ -128,8 +128,7 @@ final class Election {
 
     /** Returns whether this replica has won the current term. */
     boolean onVote(int from, Vote vote) {
-        Membership electors = member.electors();
-        if (vote.getIncarnation() != member.incarnation() || !electors.votes(from) || !electors.votes(self)) {
+        if (vote.getIncarnation() != member.incarnation() || !member.quorumWith(from)) {
             return false;
         }
         if (!vote.getPreVote()) {
@@ -157,11 +156,8 @@ final class Election {
 
     private void canvass(Canvass.Builder canvass) {
         canvass.setLastIndex(log.last().index()).setLastTerm(log.last().term()).setIncarnation(member.incarnation());
-        for (int voter : member.electors().voters()) {
-            if (voter != self) {
-                member.send(voter, Message.newBuilder().setCanvass(canvass));
-            }
-        }
+        member.electors()
+                .forEach(elector -> member.send(elector, Message.newBuilder().setCanvass(canvass)));
     }
 
     private boolean goesBefore(int rival) {

@@ -24,13 +24,12 @@ final class Leader {
     /** Set each tick, and by a change, so that the next follows as soon as that one commits. */
     private boolean seatingDue;
 
-    Leader(Member member, long nonce) {
+    Leader(Member member, Membership electors, long nonce) {
         log = member.log();
         followers = new Followers(member);
         succession = new LeadershipTransfer(member, followers);
         seating = new Seating(member, followers, succession);
         followers.update();
-        Membership electors = member.electors();
         ByteString change = electors.equals(log.membership()) ? ByteString.EMPTY : changeTo(electors);
         // Two messages end to end parse as one, and a change must come first.
         openingIndex = append(

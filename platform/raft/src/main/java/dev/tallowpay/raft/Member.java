@@ -1,6 +1,7 @@
 package dev.tallowpay.raft;
 
 import dev.tallowpay.raft.wire.Message;
+import java.util.List;
 
 /**
  * What the parts of the core share.
@@ -13,9 +14,20 @@ record Member(RaftConfig config, long incarnation, RaftLog log, DeclaredLoss los
         return host.send(to, message.setTerm(log.term()).build());
     }
 
-    /** The membership by which this replica would be elected. */
-    Membership electors() {
-        return loss.applyTo(log.membership());
+    /** The membership with which this replica would lead, if the peer's vote elected it. */
+    Membership electedBy(int peer) {
+        return loss.applyTo(log.membership(), peer);
+    }
+
+    /** Whether this replica and the peer are a quorum. */
+    boolean quorumWith(int peer) {
+        Membership membership = electedBy(peer);
+        return membership.votes(config.self()) && membership.votes(peer);
+    }
+
+    /** The peers whose vote would elect this replica. None, if it has no vote itself. */
+    List<Integer> electors() {
+        return host.peers().stream().filter(this::quorumWith).toList();
     }
 
     long delayMicros() {

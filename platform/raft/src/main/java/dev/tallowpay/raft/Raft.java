@@ -115,7 +115,7 @@ public final class Raft {
             case VOTE -> {
                 long term = log.term();
                 if (election.onVote(from, message.getVote())) {
-                    leader = new Leader(member, random.nextLong());
+                    leader = new Leader(member, member.electedBy(from), random.nextLong());
                 } else if (log.term() > term) {
                     follower = null;
                 }
@@ -157,9 +157,13 @@ public final class Raft {
         return leader != null && leader.serving();
     }
 
-    /** False while too much waits for this replica's disk. */
+    /**
+     * False while too much waits for this replica's disk, and for the one round trip in which there is a witness. All
+     * entries before a promotion must be committed, or the new voter could hold the only copy of one and not know that
+     * it may stand.
+     */
     public boolean hasRoom() {
-        return log.hasRoom();
+        return log.hasRoom() && !log.membership().hasWitness();
     }
 
     /**
@@ -227,9 +231,9 @@ public final class Raft {
         if (!rejoin.informed()) {
             return rejoin.unheard();
         }
-        Membership electors = member.electors();
-        return leader == null && !election.heardLeaderLately() && electors.isPair()
-                ? electors.voters().stream()
+        Membership membership = log.membership();
+        return leader == null && !election.heardLeaderLately() && membership.isPair()
+                ? membership.voters().stream()
                         .filter(voter -> voter != member.config().self())
                         .toList()
                 : List.of();

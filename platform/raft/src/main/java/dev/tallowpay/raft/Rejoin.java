@@ -146,10 +146,12 @@ public final class Rejoin {
         Map<Integer, Heard> heard = reports.credible(own, member.loss());
         Optional<Obstacle> conflict = Reports.conflict(heard.values(), own);
         Membership latest = member.loss()
-                .applyTo(heard.values().stream()
-                        .filter(_ -> conflict.isEmpty())
-                        .map(Heard::membership)
-                        .reduce(log.membership(), Membership::orLater));
+                .applyTo(
+                        heard.values().stream()
+                                .filter(_ -> conflict.isEmpty())
+                                .map(Heard::membership)
+                                .reduce(log.membership(), Membership::orLater),
+                        heard.keySet());
         List<Integer> others = latest.members().stream().filter(this::isWitness).toList();
         unheard = others.stream()
                 .filter(peer -> !heard.containsKey(peer) && !member.loss().excuses(peer, latest))

@@ -51,7 +51,7 @@ final class Application {
 
     /** {@code meanwhile} runs between the check of the deadline and the append. */
     void write(long budgetNanos, Runnable meanwhile) {
-        if (clock == null || !open()) {
+        if (clock == null || !open() || !raft.hasRoom()) {
             return;
         }
         long command = judge.nextCommand();

@@ -110,11 +110,12 @@ class MembershipSimulationTest {
                         "feed.flush(log.commit(), 0)",
                         "feed.flush(log.last().index(), 0)"),
                 new Mutant(
-                        "a replica without a vote stands",
-                        312,
-                        "Member",
-                        "loss.applyTo(log.membership())",
-                        "log.membership().votes(config.self()) ? loss.applyTo(log.membership()) : log.membership().withVoter(config.self())"),
+                        "writes go on while there is a witness",
+                        1094,
+                        "Raft",
+                        " && !log.membership().hasWitness()",
+                        ""),
+                new Mutant("a replica without a vote stands", 312, "Member", "membership.votes(config.self()) && ", ""),
                 new Mutant(
                         "an overwritten change stays in force",
                         13907,
@@ -126,8 +127,8 @@ class MembershipSimulationTest {
                         "a survivor passes over the witness",
                         7219,
                         "DeclaredLoss",
-                        "return membership.hasWitness()",
-                        "return false"),
+                        "if (membership.hasWitness())",
+                        "if (false)"),
                 new Mutant(
                         "a survivor's new partner is not put in the log",
                         9690,

@@ -76,7 +76,7 @@ final class Operator {
     private Machine succeed(Machine old) {
         Machine successor = group.add(old.self() + RaftConfig.REPLICAS);
         successor.backUp();
-        world.after(world.between(1, 2_000), successor::start);
+        world.after(world.between(1, 8_000), successor::start);
         return successor;
     }
 

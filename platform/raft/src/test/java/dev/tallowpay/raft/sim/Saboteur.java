@@ -36,11 +36,23 @@ final class Saboteur {
         for (Entry entry : letter.message().getAppend().getEntriesList()) {
             if (Membership.isChange(entry.getPayload())) {
                 Members change = Fence.open(entry.getPayload()).getMembers();
-                if (change.getIndex() > lastChange && !busy && world.chance(zeal)) {
-                    strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
+                if (change.getIndex() > lastChange) {
+                    lastChange = change.getIndex();
+                    crowd(group.machine(letter.from()));
+                    if (!busy && world.chance(zeal)) {
+                        strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
+                    }
                 }
-                lastChange = Math.max(lastChange, change.getIndex());
             }
+        }
+    }
+
+    /** The clients alone seldom have a write in flight just then. */
+    private void crowd(Machine leader) {
+        for (int i = 0; i < 8; i++) {
+            world.after(
+                    world.between(0.1, 10),
+                    () -> leader.deliver(server -> server.application().write(1_000 * World.MILLIS, () -> {})));
         }
     }
 

@@ -104,6 +104,20 @@ class MembershipTest {
     }
 
     @Test
+    void theSurvivorOfAPairNeedsNoSuccessorIfTheThirdIsBack() {
+        voteOut(2);
+        write(MANY_WRITES);
+        shard.replicas().forEach(TestReplica::stop);
+        awaitWaitingFor(shard.restart(replica(1)), "store-0");
+        awaitWaitingFor(shard.restart(replica(2)), "store-0");
+
+        List.of(1, 2).forEach(seat -> replica(seat).command("replace 0 1"));
+
+        assertThat(shard.count()).isEqualTo(writes);
+        awaitSeat(replica(2), "held");
+    }
+
+    @Test
     void aMalformedDeclarationIsRefused() {
         for (String words : List.of("replace", "replace 3 1", "replace 0 0", "replace x 1")) {
             assertThatThrownBy(() -> replica(0).command(words)).hasCauseInstanceOf(IllegalArgumentException.class);

@@ -20,7 +20,7 @@ need never have heard of it.
 
 ## Decision
 
-Ask both; docs/store.md has the rule and its limits. It changed in four ways from the first proposal:
+Ask both, or since [members can change](membership.md), all the others; docs/store.md has the rule and its limits. It changed in four ways from the first proposal:
 
 - **A floor, in place of a rule and an exception.** The proposal said "catch up before voting, except when the group would stay leaderless". Both halves
   are one condition: vote only for a log that reaches the best one reported. Nobody has to decide whether a group "would stay" leaderless.

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * Aims at changes of membership, each of which takes one round trip. As one leaves the leader, it cuts a voter off, so
  * that the replicas disagree on who they are. Once the rest have gone on, one of them loses its disk or is declared lost,
- * and another is cut off in turn.
+ * and another is cut off in turn. Or it cuts everybody's power, so that each keeps another part of the change.
  */
 final class Saboteur {
     private final Group group;
@@ -41,6 +41,8 @@ final class Saboteur {
                     crowd(group.machine(letter.from()));
                     if (!busy && world.chance(zeal)) {
                         strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
+                    } else if (world.chance(zeal / 2)) {
+                        world.after(world.between(0.3, 1), this::cutThePower);
                     }
                 }
             }
@@ -54,6 +56,10 @@ final class Saboteur {
                     world.between(0.1, 10),
                     () -> leader.deliver(server -> server.application().write(1_000 * World.MILLIS, () -> {})));
         }
+    }
+
+    private void cutThePower() {
+        group.machines().forEach(machine -> machine.goDown(world.between(1, 200)));
     }
 
     private void strike(int voter) {

@@ -45,7 +45,7 @@ B's knowledge, then A on an old disk must not go on with B alone. 30 s outlasts 
 
 - **A replica without a vote must get only committed entries.** Otherwise its log can be the best, after the leader has crashed before its sync. It cannot stand, and it is everybody's floor.
 - **That is not enough.** A new voter is sent entries before the one that promotes it, and can be left with the only copy of one while its log still calls it a witness. 30,000 seeds passed before
-  a change elsewhere made seed 1,094 stop for good. Writes now wait while there is a witness, and the simulation crowds each change with writes.
+  a change elsewhere made seed 1,094 stop for good. Writes now wait while there is a witness, and the simulation crowds each change with writes. Even that found the old bug in none of 3,000 seeds, until it also cut the power in mid-change.
 - **An empty disk must vote in a pair,** or one lost disk stops it.
 - **The successor is not always there.** The first version paired a survivor only with the lost replica's successor. But hosts that are shut down a minute apart leave pairs behind, and after a cold start the successor may have no machine.
 - **The return of the preferred leader,** also after 30 s, would have restarted the count of silence. It now waits until all voters answer.
@@ -55,15 +55,32 @@ B's knowledge, then A on an old disk must not go on with B alone. 30 s outlasts 
 
 Groups have 0.2 to 1.4 s of patience, so most faults vote somebody out. An operator moves and replaces replicas, half of the "lost" ones run on, and each machine hears of the map late.
 50,000 seeds pass: 592,000 changes, 109,000 moves, 27,000 replacements (2,341 in a pair), 109,000 empty or old disks and 3,513 foreign ones.
+The cuts of power came later, and with them 20,000 seeds pass.
 
 Bugs are planted in a copy of the source, which the test compiles. With faults at random times, three of the first sixteen went unnoticed in 2,000 seeds. So faults are now aimed at the changes, and the judge checks a
 replica as it rejoins, instead of waiting for the damage.
 
 | Planted bug | Seeds that find it, of 3,000 |
 |---|--:|
-MUTANTS
+| A learner's copy counts | 2,595 |
+| A fenced holder is taken back | 1,618 |
+| A replica that starts believes its own membership | 1,185 |
+| A replica without a vote stands | 379 |
+| A learner gets what is not committed | 254 |
+| An empty disk never votes, even in a pair | 169 |
+| The membership goes with the log | 155 |
+| A survivor's new partner is not put in the log | 128 |
+| An overwritten change stays in force | 62 |
+| A change does not wait for the last | 54 |
+| A pair commits on the follower's disk alone | 13 |
+| Writes go on while there is a witness | 8 |
+| A learner gets its vote in one step | 8 |
+| A witness need not report | 3 |
+| A voter leaves in one step | 0; seed 8,306 does |
+| A survivor passes over the witness | 0; seed 10,342 does |
+| A change does not wait for the term's first entry | 0; seed 16,057 does |
 
-The rarest show that a clean run is evidence and no proof.
+The rarest show that a clean run is evidence and no proof. The test tries a known seed for each bug first; after a change to the core it searches, which takes minutes.
 
 ## On real processes
 
@@ -76,7 +93,9 @@ All five promises held in each run. Seconds from the launch until goodput was ba
 | 2 | 1.8 | 1.3 |
 | 3, with 10 million past checkouts | 1.2 | 1.5 |
 
-The survivor that stayed up is the one that leads, so nobody waits for the restarted one to apply its log. In run 1 the replica was out 30.05 s after the election, and both steps took 6 ms.
+In these runs the survivor that stayed up took the lead, so nobody waited for the restarted one to apply its log. They predate the hold on writes. In run 1 the replica was out 30.0 s after the election, and both steps took 6 ms.
+
+After a cold start of three hosts with one missing, which had held one of only two voters, the `replace` that `status` named had both shards serving in 2.3 s (one run).
 
 ## Not covered
 

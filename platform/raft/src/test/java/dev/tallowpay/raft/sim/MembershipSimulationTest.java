@@ -82,8 +82,7 @@ class MembershipSimulationTest {
                         "Seating",
                         "current.withWitness(feed.follower())",
                         "current.isPair() ? current.withWitness(feed.follower()) : current.withWitness(feed.follower()).withoutWitness()"),
-                new Mutant(
-                        "a fenced holder is taken back", 1, "Seating", "log.membership().fences(holder)", "false"),
+                new Mutant("a fenced holder is taken back", 1, "Seating", "log.membership().fences(holder)", "false"),
                 new Mutant(
                         "a change does not wait for the last",
                         76,
@@ -92,7 +91,7 @@ class MembershipSimulationTest {
                         "true"),
                 new Mutant(
                         "a change does not wait for the term's first entry",
-                        15950,
+                        16057,
                         "Leader",
                         "seatingDue && serving()",
                         "seatingDue"),
@@ -110,11 +109,7 @@ class MembershipSimulationTest {
                         "feed.flush(log.commit(), 0)",
                         "feed.flush(log.last().index(), 0)"),
                 new Mutant(
-                        "writes go on while there is a witness",
-                        100,
-                        "Raft",
-                        " && !log.membership().hasWitness()",
-                        ""),
+                        "writes go on while there is a witness", 100, "Raft", " && !log.membership().hasWitness()", ""),
                 new Mutant("a replica without a vote stands", 14, "Member", "membership.votes(config.self()) && ", ""),
                 new Mutant(
                         "an overwritten change stays in force",
@@ -125,7 +120,7 @@ class MembershipSimulationTest {
                 new Mutant("the membership goes with the log", 1, "Marks", ".setMembers(committed.toWire())", ""),
                 new Mutant(
                         "a survivor passes over the witness",
-                        7219,
+                        10342,
                         "DeclaredLoss",
                         "if (membership.hasWitness())",
                         "if (false)"),

@@ -40,6 +40,35 @@ running on all hosts at once are one case.
 | A generation is the version of the map that planned it. | A counter for each seat would be used again after a move that was given up. |
 | Only the host that a replica moves to begins the move. | Otherwise a group would feed a learner that nobody is going to start. |
 
+## Measured
+
+**Across machines.** Three 8-core virtual machines ran 6/3/3/6 nodes with TLS, and a fourth sent 80,352 checkouts a second. That is 70% of the 115,098 that one capacity search found.
+Noisy hosts held that search down: the same cluster answered everything at 197,000, with a p99 of 119 ms. Each host ran the real command on the drill's folder. Nodes that it starts
+record no work, so `no_expired_work` did not see them. One run each, at `0db2d3cd`:
+
+| Change | Command killed | Took | Worst second | p99 wait | Promises |
+|---|---|--:|--:|--:|---|
+| From 2 groups to 5 | Twice: as nodes started, and during a move | 171 s | 95.7% | 50 ms | All held; 18.7 million writes |
+| Two replicas to another host | As they started | 28 s | 92.7% | 54 ms | All held; 4.9 million writes |
+
+An earlier growth, with 2 million shoppers, passed at 96.5% but shows less: by a mistake in the script it began in the warm-up, and it had not finished when the drill did.
+
+**On one 8-core machine** (`small`) new nodes bring no CPU, and take some to start and to compile. `resize` has not passed.
+
+| Scenario | Requests/s | Build | Worst second | Other breaks |
+|---|--:|---|--:|---|
+| `resize` | 61,000 (70%) | `2cc2606b` | 59.5% | Refusal p99 303 ms; 99.6% finished |
+| `resize`, on other cores, which had a p99 of 247 ms beforehand | 61,000 | `0db2d3cd` | 49.2% | Refusal p99 201 ms; 99.4% finished |
+| `resize` | 38,500 | `2cc2606b` | 86.6% | |
+| `resize` | 38,500 | `0db2d3cd` | 77.6% | |
+| `lost-replica` | 77,500 (70%) | `2cc2606b` | 84.8% | Refusal p99 201 ms |
+| `lost-replica` | 38,500 | `2cc2606b` | 95.6% | |
+
+Between the two builds, nodes came to be started one at a time, a newcomer to open its links before its first call, and a new route to keep the old one's usual latency.
+These single runs show no gain from that, and may show a loss. Where the timeline was read, goodput fell most in the two seconds after the new nodes were listed, and removing nodes refused nothing.
+So the cost is in cold code taking its share, as [after a restart](cold-pricing.md). Not tried: a rehearsal as [gateways have](cold-gateway.md), or listing new nodes one at a time.
+How long a map takes to reach 1,000 nodes was not measured.
+
 ## What went wrong on the way
 
 - The first design of a move voted the old replica out and then started the new one, because a name had one address. That leaves two copies for as long as the copying takes.
@@ -47,3 +76,4 @@ running on all hosts at once are one case.
 - A moved node was to keep all its ports. Admin ports are on 127.0.0.1, so on loopback hosts the old and the new process would collide; so would all ports of a host that is only renamed.
 - The command pinned the gateways' certificate. A new host needs a certificate with its address, after which running gateways looked like strangers. It now trusts the authority.
 - `status` never named the `replace` command in the first test on real processes: nodes wrote the list of awaited replicas as one string.
+- A new host's folder was copied and used without a sync, and the audit's power cut then left a replica without its keys. A folder is now synced before its first node starts.

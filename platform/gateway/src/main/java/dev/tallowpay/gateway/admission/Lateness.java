@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * Decides which late requests a loop still reads. Reading one, and serving or booking it, costs several times what refusing
  * it unread does. After a hiccup that is worth it, since the loop catches up by itself. It is not while the loop stays
- * behind, or while the edge refuses most requests anyway. See journal/full-gateway.md.
+ * behind, or while the edge is refusing requests anyway. See journal/full-gateway.md.
  */
 final class Lateness {
     /** A request that has waited this long for us shows that refusals are about to be later than promised. */
@@ -25,6 +25,9 @@ final class Lateness {
 
     /** The share of refusals is that of about so many verdicts. */
     private static final double VERDICTS = 256;
+
+    /** With more refusals than this the cluster is recovering or full, and serving a bunch would set it back. */
+    private static final double HEALTHY_SHARE = 0.02;
 
     /** Late requests that are read all the same, so that light traffic is always served or booked. */
     private final Trickle ration;
@@ -50,7 +53,8 @@ final class Lateness {
         if (waitedNanos <= (strict ? LATE_NANOS / 2 : LATE_NANOS)) {
             return true;
         }
-        boolean hiccup = !strict && now - strictUntil > STRICT_NANOS && now - lateSince < STANDING_NANOS;
+        boolean hiccup =
+                refusedShare < HEALTHY_SHARE && now - strictUntil > STRICT_NANOS && now - lateSince < STANDING_NANOS;
         if ((hiccup && waitedNanos <= STALE_NANOS) || ration.tryTake(now)) {
             return true;
         }

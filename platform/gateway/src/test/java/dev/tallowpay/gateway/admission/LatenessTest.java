@@ -33,6 +33,14 @@ class LatenessTest {
     }
 
     @Test
+    void butNotWhileOthersAreBeingRefused() {
+        LongStream.range(0, 1_000).forEach(i -> lateness.heard(i % 10 == 0));
+
+        assertThat(read(5_000, 45, 20_000)).isEqualTo(5_000);
+        assertThat(read(5_000, 70, 20_050)).isEqualTo(1_000);
+    }
+
+    @Test
     void whatIsTooOldToServeIsRefusedWithoutCostToWhatFollows() {
         assertThat(read(10_000, 200, 20_000)).isEqualTo(1_000);
         assertThat(read(5_000, 70, 20_050)).isEqualTo(5_000);

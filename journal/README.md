@@ -41,6 +41,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
+- [A full gateway](full-gateway.md): whose requests it reads, and why some started late.
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*
 - [A woken gateway](woken-gateway.md): what it does with a backlog.
 - [A starved gateway](starved-gateway.md): a flood on half a core.

@@ -39,7 +39,7 @@ each, and neither is a verdict: the generator, on three cores, fell a second beh
 - `IoLoops` reads its threads' CPU time five times a second. `Spreading` moves connections out when the loop uses over 0.8 of a core, and back when all together use no more than one. It goes by CPU time and not
   by delay, since a loop that is starved of CPU would only lose by more threads. Helpers start when first needed, and sleep when they have no connection.
 - The first version counted its cores once, at the start, and gathered only below half a core. A gateway that is confined to one core later, or has a quota, would then pay for helpers for as long as it
-  was busy. Now it looks at its cores each time, and helpers that gain nothing are tried again after ever longer rests, up to 13 s. The figures above are of the first version.
+  was busy. Now it looks at its cores each time, and helpers that gain nothing are tried again after ever longer rests, up to 13 s. The figures above are of the first version. [A later entry](full-gateway.md#what-went-wrong-on-the-way) replaced the rests.
 - A connection moves between two turns, with its requests in flight. Their answers are worded where they were read, and follow it.
 - A helper hands the node's loop a turn's attempts as one task. At eight batches ahead it stands still, so the excess waits in its sockets, where its age shows and it takes no heap.
 

@@ -93,7 +93,7 @@ A second reading of the audit against the documents found these. Each is now str
 | Coming when told | Any fault of any gateway excused it. Now only the loss of all of them does. |
 | Waiting | Any answer within the deadline passed. The manual says that nobody waits much longer than the stall. |
 | Private files | A closed cluster folder covered for everything in it. Backups, and a start after a careless copy, were not looked at. |
-| The crowds | Compiling ended the first search at half the capacity, so "three times" was under two. Three senders could not have sent more. A search is now thrown away first, and up to eight send. |
+| The crowds | Compiling ended the first search at half the capacity, so "three times" was under two. Three senders could not have sent more. Up to eight now send, and a search is thrown away first. That does not always help: the next one still found 26,748 a second in one run, and the last 55,465. |
 
 One check became more exact instead. The old keys expected every key to be paid in the end, so a starved sender also showed as thousands of wrong balances. A key that was only ever
 refused must now be unpaid, and one in doubt may be either. Going unanswered is still a break.

@@ -75,7 +75,9 @@ class Devices:
         named = {"Deadline-Ms": f"{deadline_s * 1000:.0f}"}
         request = self.request(call, {} if deadline_s == DEFAULT_DEADLINE_S else named, abandon_s)
         for gateway in self.random.sample(self.gateways, len(self.gateways)):
-            result = await self.deliver(call, request, gateway, deadline_s)
+            result = await self.deliver(
+                call, request, gateway, Attempt("", gateway.name, deadline_s)
+            )
             if isinstance(result, Attempt):
                 return result
         return None
@@ -98,9 +100,9 @@ class Devices:
         return Request(call.method, call.path, headers, body, abandon_s)
 
     async def deliver(
-        self, call: Call, request: Request, gateway: Gateway, deadline_s: float
+        self, call: Call, request: Request, gateway: Gateway, attempt: Attempt
     ) -> Attempt | Miss:
-        attempt = Attempt(request.headers["X-Request-Id"], gateway.name, deadline_s)
+        attempt.id = request.headers["X-Request-Id"]
         attempt.patience_ms = int(request.headers.get("Patience-Ms", attempt.patience_ms))
         if miss := await gateway.send(request, attempt):
             return miss

@@ -8,7 +8,7 @@ from math import inf
 from audit.load.devices import DEFAULT_DEADLINE_S, Devices, hint_s
 from audit.load.greeting import GREETING_LIMIT_S, Reply, greet
 from audit.load.wire import PATIENT_CONNECT_LIMIT_S, Gateway, Miss
-from audit.record import WAITS_OVER_S, Attempt, Call, Manner
+from audit.record import Attempt, Call, Manner
 
 SHORT_DEADLINE_S = 0.5
 CLIENT_BUDGET_S = 21.0
@@ -17,7 +17,8 @@ SPARE_S, BOOKED_SPARE_S = 0.4, 0.2
 SHORTEST_SPAN_S, LONGEST_SPAN_S = 25.0, 100.0
 MOST_OTHERS_GREETED = 3
 MOST_REFUSALS = 9
-YOUNG_S, YOUNG_SPREAD = 0.2, 7.5
+UNASKED_S, YOUNG_S = 0.015, 0.2
+YOUNG_SPREAD, FULL_SPREAD = 7.5, 24
 
 
 class _Next(Enum):
@@ -68,8 +69,9 @@ class PoliteCall:
         self._ticket, self._heard = "", {}
         request = self._devices.request(self._call, headers)
         request = replace(request, connect_s=PATIENT_CONNECT_LIMIT_S, wary=wary)
-        survey = asyncio.create_task(self._survey())
-        result = await self._devices.deliver(self._call, request, self._gateway, self._deadline_s)
+        attempt = Attempt("", self._gateway.name, self._deadline_s)
+        survey = asyncio.create_task(self._survey(attempt))
+        result = await self._devices.deliver(self._call, request, self._gateway, attempt)
         survey.cancel()
         return result
 
@@ -92,12 +94,16 @@ class PoliteCall:
     async def _after_disconnection(self, age_s: float) -> _Next:
         self._was_disconnected = True
         self._gateway = (self._others() or [self._gateway])[0]
-        if age_s < YOUNG_S:
-            self._number += 1
-            pause_s = self._devices.random.uniform(0, YOUNG_SPREAD * age_s)
-            return _Next.SEND if await self._wait(pause_s) else _Next.END
-        if await greet(self._gateway, asks=True) != Reply.ROOM:
-            return await self._after_silence()
+        young, draw = age_s < YOUNG_S, self._devices.random.uniform
+        if young and not await self._wait(draw(0, YOUNG_SPREAD * age_s)):
+            return _Next.END
+        span_s = FULL_SPREAD * age_s
+        while age_s >= UNASKED_S and (reply := await greet(self._gateway, asks=True)) != Reply.ROOM:
+            if not young or reply == Reply.NONE:
+                return await self._after_silence()
+            if not await self._wait(draw(0, span_s), SPARE_S):
+                return _Next.END
+            span_s *= 2
         self._number += 1
         return _Next.SEND_ANYWAY
 
@@ -147,11 +153,9 @@ class PoliteCall:
                 return _Next.SEND_ANYWAY if self._left_s() >= BOOKED_SPARE_S else _Next.END
             first_choice, share = None, min(1, 2 * share)
 
-    async def _survey(self) -> None:
-        if self._deadline_s > WAITS_OVER_S:
-            return
+    async def _survey(self, attempt: Attempt) -> None:
         await asyncio.sleep(OVERDUE_S)
-        if await greet(self._gateway) == Reply.NONE:
+        if not attempt.sent and await greet(self._gateway) == Reply.NONE:
             await self._greet_others()
 
     async def _greet_others(self) -> None:

@@ -53,8 +53,10 @@ In the two runs that we traced, most of their remaining refusals were `stalled`:
 ## What went wrong on the way
 
 - **The helpers came and went.** Connections moved back when the threads together used under 1.05 cores. On a busy machine they never get more, so every second the whole load
-  returned to a loop that had two thirds of a core, and waits reached 400 ms. `Spreading` now also goes by whether requests are shed. That replaced its growing rests.
+  returned to a loop that had two thirds of a core, and waits reached 400 ms. `Spreading` now also goes by whether a crowd is being shed. That replaced its growing rests.
   The price is that a gateway under a quota of one core keeps its helpers while it is overloaded.
+- **Then they came too readily.** At first any shedding called them. At 85% of capacity a cold start or a crash then spread the connections, the gateways took half as much CPU again from a full machine,
+  and the shedding went on: `hot-merchant` failed twice, and one recovery took 47 s. Only a crowd that sends two requests in three calls them now. The other figures here are from before that.
 - **The first throttle kept debts.** It stopped reading a crowd until its count of refusals had decayed, which took up to 700 ms. It now reads an even share.
 - **`unread` invited callers back.** Our client returns from it on a new connection, but gives up after a refusal with no slot. In a lasting overload the late ones now get `overloaded`.
 

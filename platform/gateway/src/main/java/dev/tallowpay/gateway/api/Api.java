@@ -130,7 +130,7 @@ public final class Api implements RequestHandler {
         // The edge must see and remember a caller who does not mark its retries.
         Outbound unread = number > 0 ? refusalUnread(request, route, deadline, crowd) : null;
         exchange.stale = clock.nanos() - request.readyAt() > STALE_NANOS;
-        if (unread != null || exchange.stale) {
+        if ((unread != null || exchange.stale) && crowds.swamp()) {
             shed.setRelease(true);
         }
         if (unread != null) {

@@ -146,6 +146,11 @@ final class Crowds {
         return 2 * inCrowds > identified;
     }
 
+    /** Whether they send two in three. Refusing them is then a loop's main work, and worth taking CPU from the tiers for. */
+    boolean swamp() {
+        return 3 * inCrowds > 2 * identified;
+    }
+
     /** Whether most requests rank below those of this flow that belong to no crowd. Refusing them should be enough to catch up. */
     boolean outnumber(Flow flow, long waitedNanos) {
         return flow == Flow.PAYMENT ? others + inCrowds > payments + LEAST : prevail() && waitedNanos < TOO_LATE_NANOS;

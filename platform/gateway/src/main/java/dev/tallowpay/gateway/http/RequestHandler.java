@@ -11,7 +11,7 @@ public interface RequestHandler {
     /** A caller who was busy and has fallen quiet can still be reached. */
     default void linkAlive(long at) {}
 
-    /** Whether it has refused a request unread, or read one too late to send it on, since it was last asked. This alone is called on the node's loop. */
+    /** Whether a crowd has made it shed requests since it was last asked. This alone is called on the node's loop. */
     default boolean hasShed() {
         return false;
     }

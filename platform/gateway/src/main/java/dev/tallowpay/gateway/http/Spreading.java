@@ -4,7 +4,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Decides, once a period, whether connections belong on helpers. CPU time alone misleads on a busy machine, where a full loop
- * gets two thirds of a core, and full helpers little more. So it also goes by whether requests are shed.
+ * gets two thirds of a core, and full helpers little more. So it also goes by whether a crowd is being shed. Any other
+ * lateness is no reason: on a full machine the helpers would take their extra CPU from the tiers, and prolong it.
  */
 final class Spreading {
     /** A loop that is behind and gets less than this is starved, and would only lose by more threads. */

@@ -134,6 +134,7 @@ class CrowdsTest {
 
         assertThat(bystanders).extracting(Outbound::status).containsOnly(201);
         assertThat(flooders).extracting(Outbound::status).containsOnly(503);
+        assertThat(api.hasShed()).as("calls for helpers").isTrue();
     }
 
     @Test
@@ -151,6 +152,7 @@ class CrowdsTest {
         settle(CrowdsTest::checkout);
 
         assertThat(bystanders).extracting(Outbound::status).containsOnly(503);
+        assertThat(api.hasShed()).as("calls for helpers").isFalse();
     }
 
     @Test

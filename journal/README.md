@@ -84,6 +84,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Key search](key-search.md): finding that a key is new.
 - [Key hashes](key-hashes.md): filling the filter at a start.
 - [A full store](full-store.md): keeping it as quick as an empty one.
+- [The store against its roofline](store-cost.md): its profile, the `retail` mix, and 100 million keys.
+- [A restarted store](cold-store.md): it fills its caches first.
 - [Bulky answers](bulky-answers.md): bounding answers too.
 
 ## Operation

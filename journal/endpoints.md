@@ -34,3 +34,37 @@ No median is slower. Most of the gain is that a node which is not busy no longer
 this light load says little of its cost at capacity, and several writes take more of it.
 
 Removing an absent line from a full cart is no faster, and is still the dearest request by far: the store takes 1,921 us where it took 1,538. TLS was not timed.
+
+## With TLS
+
+The same again on an 8-core virtual machine, one run of each. Each cell is 0.3.0 / a little after a192cc7f. Removals no longer write a tombstone for a row that is not there.
+
+| Request | Input | p50 ms | p99 ms | CPU us | TLS: p50 ms | p99 ms | CPU us |
+|---|---|--:|--:|--:|--:|--:|--:|
+| account | 10 orders | 8.2 / 2.2 | 9.7 / 4.5 | 194 / 150 | 8.2 / 2.6 | 15.8 / 4.7 | 335 / 177 |
+| orders, page of 10 | 10 orders | 8.2 / 3.1 | 16.1 / 6.2 | 263 / 216 | 8.1 / 3.2 | 10.2 / 6.3 | 240 / 224 |
+| events, page of 10 | 10 orders | 8.3 / 3.3 | 16.0 / 6.9 | 267 / 230 | 8.2 / 3.2 | 11.7 / 6.2 | 223 / 227 |
+| account | 100,000 orders | 8.2 / 2.5 | 9.8 / 5.1 | 173 / 166 | 8.1 / 2.0 | 9.6 / 3.9 | 209 / 137 |
+| orders, page of 10 | 100,000 orders | 8.4 / 3.0 | 16.9 / 6.0 | 304 / 206 | 8.3 / 2.7 | 16.0 / 5.3 | 271 / 185 |
+| events, page of 10 | 100,000 orders | 8.4 / 3.0 | 16.9 / 6.1 | 261 / 194 | 8.2 / 2.3 | 14.8 / 4.1 | 239 / 152 |
+| orders, page of 500 | 100,000 orders | 34.5 / 19.7 | 41.9 / 25.0 | 1298 / 776 | 32.4 / 19.5 | 42.3 / 26.0 | 1255 / 795 |
+| events, page of 500 | 100,000 orders | 31.9 / 19.1 | 53.5 / 48.6 | 1239 / 755 | 39.5 / 19.8 | 53.6 / 24.1 | 1336 / 758 |
+| quote | 1 lines | 1.9 / 1.6 | 3.4 / 4.0 | 42 / 50 | 2.6 / 1.5 | 4.3 / 3.5 | 72 / 50 |
+| checkout | 1 lines | 8.2 / 3.7 | 16.3 / 7.7 | 317 / 287 | 8.4 / 4.1 | 16.5 / 7.8 | 381 / 382 |
+| cart | 1 lines | 8.2 / 2.2 | 9.7 / 4.7 | 239 / 128 | 8.1 / 2.6 | 11.1 / 5.6 | 255 / 173 |
+| remove from cart | 1 lines | 8.2 / 6.3 | 11.7 / 10.5 | 432 / 560 | 8.1 / 5.5 | 10.2 / 9.7 | 506 / 603 |
+| add to cart | 1 lines | 8.2 / 5.7 | 15.6 / 10.1 | 376 / 623 | 8.2 / 5.8 | 16.1 / 9.9 | 361 / 701 |
+| quote | 100 lines | 4.2 / 3.5 | 7.5 / 8.4 | 176 / 145 | 5.0 / 4.3 | 8.4 / 17.3 | 222 / 169 |
+| checkout | 100 lines | 9.2 / 5.4 | 17.7 / 10.3 | 434 / 493 | 9.2 / 5.9 | 18.0 / 10.7 | 422 / 507 |
+| cart | 100 lines | 12.8 / 5.1 | 20.0 / 10.8 | 433 / 354 | 12.1 / 5.4 | 18.6 / 10.5 | 405 / 406 |
+| remove from cart | 100 lines | 18.8 / 7.2 | 28.9 / 17.1 | 1694 / 847 | 17.8 / 7.8 | 38.0 / 15.4 | 1778 / 935 |
+| add to cart | 100 lines | 8.2 / 4.2 | 15.8 / 9.2 | 279 / 376 | 8.2 / 3.6 | 10.2 / 7.3 | 265 / 327 |
+| refund | the large merchant | 8.4 / 6.0 | 17.0 / 10.8 | 420 / 606 | 8.1 / 5.5 | 14.0 / 10.6 | 345 / 615 |
+| replay | a checkout | 8.3 / 4.8 | 15.5 / 9.2 | 371 / 514 | 8.1 / 5.8 | 10.4 / 9.5 | 311 / 622 |
+| look up key |  | 8.1 / 2.2 | 9.4 / 4.3 | 199 / 147 | 8.1 / 3.2 | 9.4 / 6.2 | 196 / 217 |
+| close key |  | 8.2 / 3.6 | 16.1 / 8.2 | 330 / 329 | 8.2 / 4.9 | 13.0 / 8.1 | 286 / 533 |
+| set price |  | 8.2 / 3.7 | 16.0 / 9.1 | 336 / 308 | 8.2 / 4.4 | 16.4 / 17.8 | 358 / 399 |
+| top-up |  | 8.6 / 3.7 | 17.1 / 8.0 | 395 / 309 | 8.3 / 4.7 | 16.6 / 7.9 | 356 / 394 |
+
+All 48 medians are quicker. Four tails are slower: three of quotes, by up to 9 ms, and with TLS that of setting a price. Small writes take up to twice the CPU at this light load, as their batches are smaller.
+In an earlier pair in clear text, on a busy machine, adding to a short cart was slower at the median too: 10.2 ms against 9.8.

@@ -31,7 +31,7 @@ carried 44,705 at 118. At 18,000 a second the ten groups took 321 to 345 µs, so
 
 ## What the tests found
 
-The simulation passed 150 seeds at its first attempt, which said more about the simulation: with the discarding of a broken copy taken out, it still passed. Failures at random times seldom met a copy with
+The simulation passed 150 seeds as first written, which said more about the simulation: with the discarding of a broken copy taken out, it still passed. Failures at random times seldom met a copy with
 records in it. They are now aimed at the shipments around a handover. Then, with six seeds:
 
 | Taken out of the product | Seeds that fail |
@@ -43,7 +43,7 @@ records in it. They are now aimed at the shipments around a handover. Then, with
 | Following prices | 4 |
 | Deleting the old copy's rows; the attempt on a shipment; the attempt in a cut | 0; 0; 0 |
 
-The last three need a rare order of events, and `BrokenCopyTest` has one test for each.
+The last three need a rare order of events, and `BrokenCopyTest` has one test for each. With the failures aimed, 150 more seeds pass.
 
 ## Under load
 
@@ -66,6 +66,15 @@ the capacity above, 40,500 checkouts a second. In every run nothing was lost, do
 
 So the aim of 90% in every second was missed there. The last row shows that with two groups an election alone misses it. From 10 to 11, the machine was overloaded before the growth began: at 70% the worst
 seconds were 59%, 56% and 23%, and at 18,000 a second 50%, or 73% with both kills.
+
+On a quiet 32-core machine, 6/3/3/30 held 298,490 checkouts a second, in a search that was cut short after 190 s. At 70% of that, one run each of f168d96d:
+
+| 10 to 11 groups | Worst second | Refusal p99, ms | p99, ms | Ended after | |
+|---|--:|--:|--:|--:|---|
+| No kill | 88.6% | 143 | 105 | 49 s | Fails. Its CPUs waited 50 s in all for the host's, and p99 was 88 ms before the growth. |
+| The target's leader killed in a move, and a source's just after its move | 92.6% | 20 | 47 | 34 s | Passes. Its CPUs waited 3 s. |
+
+Both had 17 million acknowledged writes, and none wrong.
 
 - Nine JVMs that start at once take the cores that the cluster needs, so `apply` starts one for each eight cores.
 - One dip comes in nearly every run when the new groups are listed, before any slot moves. Reading the code found two causes: five subsets put two shards' load on two fifths of the pricing nodes, and a route that

@@ -47,7 +47,7 @@ On a quiet machine with 32 cores it fails too. 100% was 244,798 a second, so eac
 **No fairness by merchant can finish 99% of the others' checkouts here.** The hot merchant is also the first of their skewed market, so 5.7% of their checkouts are its own, and are refused with the crowd's.
 That is about all that the second row loses. The scenario needs a hot merchant at which the others do not shop, or a threshold that leaves those checkouts out.
 
-In `harness/audit/run --crowds` the gateway has one core. Bystanders of a hot shopper and of a hot merchant got 53 and 69% good answers before, and 99.9 and 99.9, 96.9 and 98.9, and 98.9 and 95.5% (void) in three runs on the final rules. The limit is 99%.
+In `harness/audit/run --crowds` the gateway has one core. Bystanders of a hot shopper and of a hot merchant got 53 and 69% good answers before, and 99.9 and 99.9, 96.9 and 98.9, and 98.9 and 95.5% (void) in three runs on `654fc862`. The limit is 99%.
 In the two runs that we traced, most of their remaining refusals were `stalled`: the inner tiers share one CPU, and stand still for 150 ms while the crowd's queue is in them.
 
 ## What went wrong on the way
@@ -72,6 +72,19 @@ first fault ranged from 79 to 100%, so this is weak evidence. Cells are recovery
 |---|---|---|
 | Gateways | 10.0, 11.7, 47.0; 105, 107, 162 | 4.9, 8.3, 2.5; 157, 162, 62 |
 | Pricing | 21.7, 4.1, 20.0; 204, 45, 184 | 4.6, 1.6, 0.6; 100, 33, 5 |
+
+## Where it ended
+
+One run each on `bc4f4295`, on two machines, with `--capacity` from an hour or two before. All failed.
+
+| Scenario | Offered/s | Result |
+|---|--:|---|
+| `hot-merchant` | 60,500; 85,000 | 94.7% and 99.5% good before the fault, against 99.9%. The build before these changes had passed on the first machine two hours earlier, and was not run again, so this may be a regression. |
+| `ledger-stall` | 59,000; 80,000 | Refusal p99 of 10 and 8 ms until recovery, but 44 and 50 over the run. 88% and 82% finished. An hour earlier, the first machine gave 13 and 23 ms, and all finished. |
+| Crash of the gateways; of pricing; `delay` | 98,000 | Refusal p99 of 207, 40 and 74 ms. |
+| `flash-crowd` | 162,000 | Void. The others finished 57%. |
+
+`overload` was not held for ten minutes: within 40 s the generator's heap was full, at 165,000 to 255,000 a second.
 
 ## What lost
 

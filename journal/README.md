@@ -132,3 +132,4 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Scaling](scaling.md): what sets the tail on many machines.
 - [The results of 0.3.0](results-0.3.0.md): capacity, the fault matrix, rivals and the audit.
 - [The runs of 0.4.0](results-0.4.0.md): why the matrix got worse, and what to try next.
+- [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.

@@ -86,7 +86,7 @@ A second reading of the audit against the documents found these. Each is now str
 
 | Check | What was wrong |
 |---|---|
-| The final reads | Each waited 60 s, so a store that answered `history_lost` ran the read-back out of time, and the build without syncs came out void. One run in four met that again, and now fails on 4,768 lost writes. |
+| The final reads | Each waited 60 s, so a store that answered `history_lost` ran the read-back out of time, and the build without syncs came out void. One run of three met that again, and now fails on 4,768 lost writes. |
 | A failed command, or a node that does not return | It made the run void. It now fails it. |
 | Forged tickets | They came early, when a true ticket is refused too. They would have been turned away even if nobody had checked them. They now come on time, with a key that has no slot. |
 | Tickets at their own gateway | No row judged them, so the default run missed that 37 to 60% were let in after any fault of a gateway, a gentle restart included. |

@@ -31,7 +31,7 @@ class MembershipTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         shard.close();
     }
 

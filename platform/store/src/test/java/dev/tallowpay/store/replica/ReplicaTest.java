@@ -35,7 +35,7 @@ class ReplicaTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         shard.close();
     }
 

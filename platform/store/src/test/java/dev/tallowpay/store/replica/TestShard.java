@@ -21,7 +21,7 @@ import dev.tallowpay.store.api.Transaction;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +46,7 @@ final class TestShard implements AutoCloseable {
 
     private final Path folder;
     private final Duration patience;
+    private final List<Socket> reservations = new ArrayList<>();
     private final List<Holder> holders = new ArrayList<>();
     private final List<TestReplica> replicas = new CopyOnWriteArrayList<>();
 
@@ -56,13 +57,8 @@ final class TestShard implements AutoCloseable {
     TestShard(Path folder, Duration patience) throws IOException {
         this.folder = folder;
         this.patience = patience;
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket a = new ServerSocket(0, 1, loopback);
-                ServerSocket b = new ServerSocket(0, 1, loopback);
-                ServerSocket c = new ServerSocket(0, 1, loopback)) {
-            for (ServerSocket socket : List.of(a, b, c)) {
-                holders.add(new Holder(peerAt(holders.size(), socket), 0));
-            }
+        for (int seat = 0; seat < Roster.REPLICAS; seat++) {
+            holders.add(new Holder(peerAt(seat), 0));
         }
         holders.forEach(holder -> replicas.add(start(holder.peer())));
         eventually()
@@ -70,8 +66,13 @@ final class TestShard implements AutoCloseable {
                         .allMatch(replica -> !replica.status("applied").equals(0L)));
     }
 
-    private static Peer peerAt(int seat, ServerSocket socket) {
-        return new Peer(Tier.STORE, seat, new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort()));
+    /** A socket that is bound but does not listen lets the replica listen there, and keeps the port from anybody else. */
+    private Peer peerAt(int seat) throws IOException {
+        var reservation = new Socket();
+        reservations.add(reservation);
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return new Peer(Tier.STORE, seat, (InetSocketAddress) reservation.getLocalSocketAddress());
     }
 
     private TestReplica start(Peer peer) {
@@ -89,9 +90,7 @@ final class TestShard implements AutoCloseable {
 
     /** Starts generation 1 of the seat, at another address and on an empty folder. */
     TestReplica addSuccessor(int seat) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            holders.add(new Holder(peerAt(seat, socket), 1));
-        }
+        holders.add(new Holder(peerAt(seat), 1));
         replicas.add(start(holders.getLast().peer()));
         publish();
         return replicas.getLast();
@@ -164,7 +163,10 @@ final class TestShard implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         replicas.forEach(TestReplica::stop);
+        for (Socket reservation : reservations) {
+            reservation.close();
+        }
     }
 }

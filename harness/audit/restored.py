@@ -52,7 +52,14 @@ def _questions(backup: Backup, record: Path) -> list[Call]:
         if call.answer.ended < backup.began
     ]
     final = read_calls(record, "final-*.jsonl") if backup.last else []
-    reads = [call for call in final if call.method == "GET" and call.succeeded]
+    # A key that was read as open may have been closed among the final calls.
+    closed = {(c.caller, c.path.removesuffix("/close")) for c in final if c.kind == "close"}
+    reads = [
+        call
+        for call in final
+        if call.method == "GET" and call.succeeded
+        if not ((call.caller, call.path) in closed and call.result()["state"] == "open")
+    ]
     return reads + writes[-SAMPLE:] + random.Random(1).choices(writes, k=SAMPLE)
 
 

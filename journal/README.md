@@ -131,5 +131,6 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Several machines](several-machines.md): the first runs, and real faults.
 - [Scaling](scaling.md): what sets the tail on many machines.
 - [The results of 0.3.0](results-0.3.0.md): capacity, the fault matrix, rivals and the audit.
-- [The runs of 0.4.0](results-0.4.0.md): why the matrix got worse, and what to try next.
+- [The first runs of 0.4.0](results-0.4.0.md): why the matrix got worse. *Superseded by the next entry.*
+- [The final runs of 0.4.0](final-runs-0.4.0.md): the matrix at two loads, capacity, and what to try next.
 - [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.

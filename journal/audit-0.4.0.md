@@ -62,7 +62,7 @@ were being refused as `retry_budget` after an earlier round, which the manual's 
 **The void run** grew to 12 groups on eight cores, at a load average over 40. The records of its three other load processes are whole, and were judged by themselves.
 All rows about money, keys, carts, feeds and prices held, over 257,933 writes and events. Refusal p99 broke in five rounds. Amplification behind the gateway cannot be judged from three quarters of the load.
 
-**The two false alarms** are a defect of the audit. It read a key as `open`, closed it a moment later, and then expected the restored copy to say `open`.
+**The two false alarms** are a defect of the audit. It read a key as `open`, closed it a moment later, and then expected the restored copy to say `open`. That is now corrected, and those rounds were not run again.
 
 **On three machines** six writes seemed to have passed frozen ledgers. They were sent in the first 42 ms of the freeze as we had entered it, and those that we read were answered within 9 ms.
 We had entered the planned time plus 100 ms, not a measured one. With 200 ms, every row held.

@@ -1,6 +1,6 @@
-# The runs of 0.4.0
+# The first runs of 0.4.0
 
-[The results page](../docs/results.md) has the figures. This entry says how to read the bad ones, and what we know of their causes.
+[The final runs](final-runs-0.4.0.md) supersede these, and two of the guesses below were wrong. The results page of commit 621b60f9 has the figures. This entry says how to read the bad ones.
 The matrix and the drills on 8-core machines ran on 4e801fd1, the comparisons on d75fd5b (with `--capacity 30000`), and the capacity searches on 84aeaf61.
 Two later fixes, to pipelined requests and to damaged journal frames, are only in the drills on 24 cores, which ran on 8cd16b80.
 

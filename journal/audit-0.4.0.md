@@ -89,11 +89,11 @@ No threshold of an existing scenario changed, and no test was disabled. These ch
 
 | Where | Change |
 |---|---|
-| The checker's `Delays` | A late start is now allowed the longest time that its attempt can have been on the link, and no longer the shortest. So some of the gain in `no_expired_work` may be the checker's. Refusals are judged as before. |
+| The checker's `Delays` | A late start is now allowed the longest time that its attempt can have been on the link, and no longer the shortest. So some of the gain in `no_expired_work` may be the checker's. Refusals are judged as before. Since taken back. |
 | `SubsetTest` | With 5 to 12 pricing nodes on a machine, even load is now required only at full load. |
 | `EarlyRefusalTest` | 1,000 of a late backlog must be booked, where it was 2,000. |
 | `CatchUpTest`, `SpreadingTest` | `LatenessTest` takes over the cases of late requests, except the time that a slow gateway kept for payments. The case of a CPU quota is gone. |
-| `growth`, a new scenario | Its time for the move was raised from 90 to 150 s, for slow machines. |
+| `growth`, a new scenario | Its time for the move was raised from 90 to 150 s, for slow machines. Since taken back. |
 
 `RationedTest`, `SetupTest` and `BadRequestTest` expect new behaviour as exactly as they did the old. `AmplificationTest`, `CoordinatedEdgeTest` and `ConservationTest` gained cases.
 The Raft simulation loses no disk during a `replace`, which is a limit that the manual states. The topology `thousand` has other JVM flags, so its figures do not compare with earlier ones.

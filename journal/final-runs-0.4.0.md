@@ -16,7 +16,8 @@ In each of the two new passes one more case could not be judged. No write was lo
 The results page counts a case as held only if its whole drill passed, as the column "Passed" does.
 
 At 85%, the bound and the deadlines now hold in every case, and more cases pass. But `recovery` breaks more often than before, nearly always by the p99 of refusals; six cases also took over 15 s or never came back.
-Part of the gain in late starts may be the checker's, which now allows the longest time that an attempt can have spent on the link.
+Part of the gain in late starts may be the checker's: in these runs it allowed the longest time that an attempt can have spent on the link. That leniency rested on a cause that we never reproduced,
+so it has since been taken back, as has the `growth` drill's longer time. The runs were not repeated.
 
 We do not know why slow refusals became more common. Two things changed that could do it. A gateway now serves what a hiccup held up and keeps its deep queue, so it runs fuller. And its collections are fewer and longer.
 The two passes were also run on different machines, hours apart.

@@ -122,6 +122,6 @@ There were three causes, of which the first two are the gateway's.
 |---|---|---|
 | A gateway 30 to 200 ms behind lets its TCP window fill. What waits in the caller's socket then seems new. Only a wait over 200 ms was followed with a PING. | `flash-crowd` had 19 late starts, and the kernel counted 697 closed windows. | `HeldBack` dates deadlines, and only deadlines, from PING to PING. |
 | A connection that moved to a helper was taken to have been polled there before it arrived. | From the code. | It is marked unread when it arrives. |
-| The checker allowed an attempt its time on the link only up to the last look that saw it under way. With 20 ms of patience left, a stall of the generator between two looks made a breach. | Both known cases were such attempts. **We could not reproduce it**: 27,000 starts with 20 ms budgets were all excused by the old rule, with a generator that did not stall. | The allowance runs to the first look that saw it arrived. Our client sends nothing with under 200 ms left after a greeting. |
+| The checker allowed an attempt its time on the link only up to the last look that saw it under way. With 20 ms of patience left, a stall of the generator between two looks made a breach. | Both known cases were such attempts. **We could not reproduce it**: 27,000 starts with 20 ms budgets were all excused by the old rule, with a generator that did not stall. | [Since taken back](final-runs-0.4.0.md#the-matrix): the allowance runs to the first look that saw it arrived. Our client sends nothing with under 200 ms left after a greeting. |
 
 No run since the first two fixes has had a late start.

@@ -2,8 +2,8 @@
 streams:
   checkouts: {mix: checkout, rate: 70%}
 faults:
-  - {id: growth, kind: apply, nodes: {store: 15}, at: 5s, for: 150s}
-duration: 167s
+  - {id: growth, kind: apply, nodes: {store: 15}, at: 5s, for: 90s}
+duration: 107s
 thresholds:
   - {metric: worst_second_share, min: 0.9}
   - {metric: finished_share, min: 0.999}

@@ -26,7 +26,6 @@ final class Delays {
 
     // Each maps the beginnings of delays to their ends.
     private final Map<Link, NavigableMap<Long, Long>> trips = new HashMap<>();
-    private final Map<Link, NavigableMap<Long, Long>> longestTrips = new HashMap<>();
     private final Map<Integer, NavigableMap<Long, Long>> stalls = new HashMap<>();
 
     Delays(RunRecord run) throws IOException {
@@ -35,31 +34,18 @@ final class Delays {
             long startUs = file.log().startUs();
             HistoryReader.read(file.path(), entry -> {
                 Delay delay = entry.getDelay();
-                long fromUs = delay.getFromUs() - startUs;
-                long toUs = delay.getToUs() - startUs;
-                if (delay.getCause() == Delay.Cause.STALL) {
-                    note(stalls, delay.getLoop(), fromUs, toUs);
-                } else {
-                    Link link = new Link(delay.getLoop(), delay.getGateway(), delay.getPort());
-                    note(trips, link, fromUs, toUs);
-                    note(longestTrips, link, fromUs, Math.max(toUs, delay.getArrivedByUs() - startUs));
-                }
+                NavigableMap<Long, Long> ofItsKind = delay.getCause() == Delay.Cause.STALL
+                        ? stalls.computeIfAbsent(delay.getLoop(), _ -> new TreeMap<>())
+                        : trips.computeIfAbsent(
+                                new Link(delay.getLoop(), delay.getGateway(), delay.getPort()), _ -> new TreeMap<>());
+                ofItsKind.put(delay.getFromUs() - startUs, delay.getToUs() - startUs);
             });
         }
     }
 
-    private static <K> void note(Map<K, NavigableMap<Long, Long>> delays, K key, long fromUs, long toUs) {
-        if (toUs > fromUs) {
-            delays.computeIfAbsent(key, _ -> new TreeMap<>()).put(fromUs, toUs);
-        }
-    }
-
-    /**
-     * The longest that an attempt can have taken from the stamping of its deadline to the gateway's kernel. By the shortest,
-     * any attempt with a budget below the time between two looks at the link would seem to start late.
-     */
+    /** How long an attempt took from the stamping of its deadline to the gateway's kernel. */
     long onTheLinkUs(Story story, Attempt attempt) {
-        long arrivedUs = underWayUntilUs(longestTrips, story, attempt);
+        long arrivedUs = underWayUntilUs(story, attempt);
         return arrivedUs == Faults.FOREVER
                 ? arrivedUs
                 : Math.max(attempt.getHeldUs(), arrivedUs - story.leftUs(attempt));
@@ -68,7 +54,7 @@ final class Delays {
     /** From the planned start, less time on the link and any time in which the gateway could not answer. */
     long refusalLatencyUs(Story story, Attempt attempt) {
         long leftUs = story.leftUs(attempt);
-        long arrivedUs = underWayUntilUs(trips, story, attempt);
+        long arrivedUs = underWayUntilUs(story, attempt);
         long plannedUs = leftUs - Math.max(0, attempt.getWaitUs() - attempt.getLinkUs());
         // An attempt that met a slow link may have waited for a connection over it too, as no device would have.
         long fromUs = arrivedUs > leftUs || faults.delaysLink(attempt.getGateway(), plannedUs) ? arrivedUs : plannedUs;
@@ -76,10 +62,10 @@ final class Delays {
         return fromUs >= toUs ? 0 : faults.reachableUs(attempt.getGateway(), fromUs, toUs);
     }
 
-    private long underWayUntilUs(Map<Link, NavigableMap<Long, Long>> by, Story story, Attempt attempt) {
+    private long underWayUntilUs(Story story, Attempt attempt) {
         long leftUs = story.leftUs(attempt);
         Link link = new Link(Names.loopOf(story.request.getId()), attempt.getGateway(), attempt.getPort());
-        var write = by.getOrDefault(link, Collections.emptyNavigableMap()).ceilingEntry(leftUs - ROUNDING_US);
+        var write = trips.getOrDefault(link, Collections.emptyNavigableMap()).ceilingEntry(leftUs - ROUNDING_US);
         boolean carriedIt = write != null && write.getKey() <= leftUs + attempt.getHeldUs() + ROUNDING_US;
         return write != null && carriedIt ? write.getValue() : faults.latestArrivalUs(attempt.getGateway(), leftUs);
     }

@@ -84,7 +84,15 @@ final class Lane {
         nextRequestId = Names.firstRequestId(world.part(), index);
         int maxConnections =
                 Math.max(2, MAX_CONNECTIONS / world.lanes() / world.gateways().size());
-        link = world.target().faultyLink() ? new LinkMeter(this::travelled) : null;
+        link = world.target().faultyLink()
+                ? new LinkMeter((gateway, port, from, to) -> delayed(
+                        Delay.newBuilder()
+                                .setCause(Delay.Cause.LINK)
+                                .setGateway(gateway)
+                                .setPort(port),
+                        from,
+                        to))
+                : null;
         gateways = IntStream.range(0, world.gateways().size())
                 .mapToObj(gateway -> new Gateway(
                         loop, inbox, dialer(gateway), world.gateways().get(gateway), maxConnections))
@@ -138,22 +146,13 @@ final class Lane {
         }
     }
 
-    private void travelled(int gateway, int port, long sentAt, long underWayAt, long arrivedBy) {
-        if (underWayAt - sentAt >= TICK_MICROS * 1_000 || arrivedBy - sentAt >= STALL_NANOS) {
-            Delay.Builder trip = Delay.newBuilder()
-                    .setCause(Delay.Cause.LINK)
-                    .setGateway(gateway)
-                    .setPort(port)
-                    .setArrivedByUs(world.micros(arrivedBy));
-            delayed(trip, sentAt, underWayAt);
-        }
-    }
-
     private void delayed(Delay.Builder delay, long from, long to) {
-        history.add(delay.setLoop(Names.loopOf(nextRequestId))
-                .setFromUs(world.micros(from))
-                .setToUs(world.micros(to))
-                .build());
+        if (to - from >= TICK_MICROS * 1_000) {
+            history.add(delay.setLoop(Names.loopOf(nextRequestId))
+                    .setFromUs(world.micros(from))
+                    .setToUs(world.micros(to))
+                    .build());
+        }
     }
 
     /** While an answer is being read: how long it was seen to be on the link. */

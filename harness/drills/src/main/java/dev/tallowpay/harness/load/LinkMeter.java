@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Times one lane's bytes on their way to and from gateways on this machine, by watching the gateways' ends of its
- * connections. It looks now and then, so it knows each arrival only to lie between two looks.
+ * connections. Only time in which bytes were seen to be under way counts, so a late look never excuses a gateway.
  */
 final class LinkMeter implements AutoCloseable {
     /** With more connections than this, each is looked at less often than once a tick. */
     private static final int LOOKS_PER_TICK = 64;
 
-    /** Told that what was written to a gateway from a local port at one moment had not arrived at a second, and had by a third. */
+    /** Told that what was written to a gateway from a local port at one moment had not arrived at another. */
     interface Trips {
-        void add(int gateway, int port, long sentAt, long underWayAt, long arrivedBy);
+        void add(int gateway, int port, long sentAt, long underWayAt);
     }
 
     /** A stream of bytes had reached this length at this time. */
@@ -130,8 +130,9 @@ final class LinkMeter implements AutoCloseable {
             }
             while (!sent.isEmpty() && (bytes == null || sent.element().bytes() <= bytes.received())) {
                 long sentAt = sent.remove().at();
-                trips.add(
-                        gateway, connection.client().getPort(), sentAt, Math.max(sentAt, lookedAt), System.nanoTime());
+                if (lookedAt > sentAt) {
+                    trips.add(gateway, connection.client().getPort(), sentAt, lookedAt);
+                }
             }
             lookedAt = before;
             if (bytes != null && bytes.written() > Math.max(answeredBytes, readBytes)) {

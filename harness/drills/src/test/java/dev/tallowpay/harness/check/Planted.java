@@ -188,12 +188,7 @@ final class Planted {
     }
 
     void delay(Delay.Cause cause, int port, double fromS, double toS) {
-        delay(cause, port, fromS, toS, toS);
-    }
-
-    void delay(Delay.Cause cause, int port, double fromS, double toS, double arrivedByS) {
         delays.add(Delay.newBuilder()
-                .setArrivedByUs(RunRecord.micros(arrivedByS))
                 .setPort(port)
                 .setCause(cause)
                 .setFromUs(RunRecord.micros(fromS))

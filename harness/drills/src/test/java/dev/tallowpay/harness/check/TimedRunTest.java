@@ -365,11 +365,6 @@ class TimedRunTest {
         assertThat(Planted.broken(run.check())).as("1 ms too little").containsExactly("no_expired_work");
         run.delay(Delay.Cause.LINK, 6.994, 7.095);
         assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
-
-        run.delay(Delay.Cause.LINK, 0, 6.994, 7.05, 7.094);
-        assertThat(Planted.broken(run.check())).as("between two early looks").containsExactly("no_expired_work");
-        run.delay(Delay.Cause.LINK, 0, 6.994, 7.05, 7.095);
-        assertThat(run.check().verdict()).isEqualTo(Verdict.PASS);
     }
 
     @ParameterizedTest

@@ -1,0 +1,44 @@
+"""Which finds are open bugs, and what each needs of the machine."""
+import os
+import re
+import shutil
+from pathlib import Path
+
+FINDS = Path(__file__).resolve().parent.parent
+README = FINDS.parent.parent / "README.md"
+MARKS = ("always", "sometimes", "alone")
+
+
+def rows(name):
+    lines = (line.partition("#")[0].split() for line in (FINDS / name).read_text().splitlines())
+    return {words[0]: words[1:] for words in lines if words}
+
+
+def open_bugs():
+    return {name: " ".join(words) for name, words in rows("open.txt").items()}
+
+
+def disagreements(marks, every):
+    """Each open bug has a script and is named under the README's known issues, which name no other."""
+    section = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"\(harness/finds/([^/)]+)/run\)", section))
+    return [
+        *(f"open.txt: {name} has no script" for name in marks if name not in every),
+        *(
+            f"open.txt: mark {n} as one of {MARKS}"
+            for n, mark in marks.items()
+            if mark not in MARKS
+        ),
+        *(f"README.md: {name} is not a known issue" for name in marks if name not in listed),
+        *(f"open.txt: {name} is a known issue, and is missing" for name in listed - set(marks)),
+    ]
+
+
+def has(need):
+    if need == "root":
+        return os.geteuid() == 0
+    return shutil.which(need, path=os.environ["PATH"] + ":/usr/sbin:/sbin") is not None
+
+
+def lacks(name):
+    return [need for need in rows("needs.txt").get(name, []) if not has(need)]

@@ -25,49 +25,52 @@ import org.rocksdb.SstFileWriter;
  * memtable and write-ahead log stay empty. One thread may add while another reads.
  */
 final class Database implements AutoCloseable {
-    static {
-        // Takes the library from java.library.path if it is there, and else unpacks a copy from the jar.
-        RocksDB.loadLibrary();
-    }
-
     private final Path folder;
-    private final Tuning tuning;
-    private final RocksDB db;
-    private final Merger merger;
+    private final MemoryBudget memory;
+    private Rocks rocks;
 
-    private Database(Path folder, Tuning tuning, RocksDB db) {
+    /** Why RocksDB may take no more tables until it has been opened again. */
+    private volatile @Nullable RocksDBException stoppedBy;
+
+    private Database(Path folder, MemoryBudget memory, Rocks.Mode mode) throws IOException {
         this.folder = folder;
-        this.tuning = tuning;
-        this.db = db;
-        this.merger = new Merger(db, tuning, folder);
+        this.memory = memory;
+        rocks = Rocks.open(folder, memory, mode);
     }
 
     static Database open(Path folder, MemoryBudget memory) throws IOException {
-        Tuning tuning = new Tuning(memory);
-        try {
-            RocksDB db = RocksDB.open(tuning.options(), folder.toString());
-            ReadAhead.start(db.getLiveFilesMetaData());
-            return new Database(folder, tuning, db);
-        } catch (RocksDBException e) {
-            tuning.close();
-            throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
-        }
+        Database database = new Database(folder, memory, RocksDB::open);
+        ReadAhead.start(database.rocks.db().getLiveFilesMetaData());
+        return database;
     }
 
-    /** Changes none of the folder's files. */
+    /** Changes none of a checkpoint's files. */
     static Database openReadOnly(Path folder, MemoryBudget memory) throws IOException {
-        Tuning tuning = new Tuning(memory);
-        try {
-            return new Database(folder, tuning, RocksDB.openReadOnly(tuning.options(), folder.toString()));
-        } catch (RocksDBException e) {
-            tuning.close();
-            throw new IOException("cannot read " + folder + ": " + e.getMessage(), e);
-        }
+        return new Database(folder, memory, RocksDB::openReadOnly);
+    }
+
+    /** Whether it takes {@link #reopen} before anything can be added. */
+    boolean stopped() {
+        return stoppedBy != null;
+    }
+
+    /** No other thread may be using the database. After a failure it can still be read. */
+    void reopen() throws IOException {
+        rocks.merger().close();
+        replaceRocks(RocksDB::openReadOnly);
+        replaceRocks(RocksDB::open);
+        stoppedBy = null;
+    }
+
+    private void replaceRocks(Rocks.Mode mode) throws IOException {
+        Rocks next = Rocks.open(folder, memory, mode);
+        rocks.close();
+        rocks = next;
     }
 
     byte @Nullable [] get(byte[] key) {
         try {
-            return db.get(key);
+            return rocks.db().get(key);
         } catch (RocksDBException e) {
             throw new StorageException("cannot read", e);
         }
@@ -90,7 +93,7 @@ final class Database implements AutoCloseable {
     /** For each of these prefixes, which are in order. One iterator serves all, so that no index block is read twice. */
     void scanUncached(List<byte[]> prefixes, Visitor visitor) {
         try (ReadOptions options = new ReadOptions().setFillCache(false);
-                RocksIterator rows = db.newIterator(options)) {
+                RocksIterator rows = rocks.db().newIterator(options)) {
             rows.seekToFirst();
             for (byte[] prefix : prefixes) {
                 byte[] end = StorageKeys.endOf(prefix);
@@ -118,7 +121,7 @@ final class Database implements AutoCloseable {
         try (Slice bound = new Slice(until);
                 ReadOptions options =
                         new ReadOptions().setIterateUpperBound(bound).setFillCache(cached);
-                RocksIterator rows = db.newIterator(options)) {
+                RocksIterator rows = rocks.db().newIterator(options)) {
             for (rows.seek(from); rows.isValid(); rows.next()) {
                 if (!visitor.test(rows)) {
                     return false;
@@ -131,26 +134,35 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Adds all of the writes or none, durably. After a failure it is safe to try the same ones again. */
+    /** Adds all of the writes or none, durably. A failure does not say which, and it is safe to add the same ones again. */
     void add(WriteBuffer writes) throws IOException {
-        Path file = folder.resolve("flush.partial");
+        RocksDBException earlier = stoppedBy;
+        if (earlier != null) {
+            throw new IOException(earlier.getMessage(), earlier);
+        }
+        Path file = folder.resolve(Rocks.INCOMING);
         // After a crash this name may be a second link to a live file, which must not be written over.
         Files.deleteIfExists(file);
-        try (IngestExternalFileOptions options =
-                new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+        try {
             writeSorted(writes, file);
             readBack(file);
-            long bytes = Files.size(file);
-            db.ingestExternalFile(List.of(file.toString()), options);
-            merger.flushed(bytes);
         } catch (RocksDBException e) {
             throw new IOException(e.getMessage(), e);
         }
+        long bytes = Files.size(file);
+        try (IngestExternalFileOptions options =
+                new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+            rocks.db().ingestExternalFile(List.of(file.toString()), options);
+        } catch (RocksDBException e) {
+            stoppedBy = e;
+            throw new IOException(e.getMessage(), e);
+        }
+        rocks.merger().flushed(bytes);
     }
 
     /** Links or copies every live file into a new folder. */
     void checkpoint(Path target) throws IOException {
-        try (Checkpoint checkpoint = Checkpoint.create(db)) {
+        try (Checkpoint checkpoint = Checkpoint.create(rocks.db())) {
             checkpoint.createCheckpoint(target.toString());
         } catch (RocksDBException e) {
             throw new IOException("cannot write a checkpoint to " + target + ": " + e.getMessage(), e);
@@ -158,33 +170,27 @@ final class Database implements AutoCloseable {
     }
 
     List<Path> files() {
-        return db.getLiveFilesMetaData().stream()
+        return rocks.db().getLiveFilesMetaData().stream()
                 .map(file -> Path.of(file.path(), file.fileName()))
                 .toList();
     }
 
     long sizeBytes() {
         try {
-            return db.getLongProperty("rocksdb.live-sst-files-size");
+            return rocks.db().getLongProperty("rocksdb.live-sst-files-size");
         } catch (RocksDBException e) {
             throw new StorageException("cannot read the size", e);
         }
     }
 
-    long freeBytes() {
-        return folder.toFile().getUsableSpace();
-    }
-
     @Override
     public void close() {
-        merger.close();
-        db.close();
-        tuning.close();
+        rocks.close();
     }
 
     /** The writer drops its file from the page cache, where the newest data is wanted most. This brings it back. */
     private void readBack(Path file) throws RocksDBException {
-        try (SstFileReader reader = new SstFileReader(tuning.options())) {
+        try (SstFileReader reader = new SstFileReader(rocks.tuning().options())) {
             reader.open(file.toString());
             reader.verifyChecksum();
         }
@@ -192,7 +198,8 @@ final class Database implements AutoCloseable {
 
     private void writeSorted(WriteBuffer writes, Path file) throws RocksDBException {
         try (EnvOptions environment = new EnvOptions();
-                SstFileWriter writer = new SstFileWriter(environment, tuning.options())) {
+                SstFileWriter writer =
+                        new SstFileWriter(environment, rocks.tuning().options())) {
             writer.open(file.toString());
             for (int bucket = 0; bucket < StorageKeys.BUCKETS; bucket++) {
                 for (Map.Entry<byte[], Write> write : writes.sorted(bucket).entrySet()) {

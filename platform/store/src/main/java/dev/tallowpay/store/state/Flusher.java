@@ -29,10 +29,8 @@ final class Flusher implements AutoCloseable {
 
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** RocksDB resumes within 5 s of a full disk having room. After other errors it must be reopened. */
-    private static final long GIVE_UP_NANOS = Duration.ofSeconds(30).toNanos();
-
-    private static final long ROOM_TO_RESUME_BYTES = 256L * 1024 * 1024;
+    /** Opening the database holds up the applying thread. */
+    private static final long REOPEN_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** An attempt to add the writes of every entry up to an index. It yields its failure, if any. */
     private record Flush(
@@ -45,15 +43,18 @@ final class Flusher implements AutoCloseable {
     private final Archive archive;
     private final int bufferBytes;
     private final Shard shard;
+    private final Runnable endOtherReaders;
 
     private @Nullable Flush flush;
     private long durableIndex;
     private long flushedNanos = System.nanoTime();
     private double dueAtFullness;
-    private long excusedNanos;
+    private long reopenedNanos = System.nanoTime() - REOPEN_EVERY_NANOS;
     private boolean failing;
 
-    Flusher(Database database, Storage storage, int bufferBytes, Shard shard) {
+    /** @param endOtherReaders returns once no other thread reads the database */
+    Flusher(Database database, Storage storage, int bufferBytes, Shard shard, Runnable endOtherReaders) {
+        this.endOtherReaders = endOtherReaders;
         this.database = database;
         this.table = storage.table();
         this.archive = storage.archive();
@@ -169,12 +170,26 @@ final class Flusher implements AutoCloseable {
         if (!failing) {
             LOG.log(Level.WARNING, "Cannot flush, and will keep trying: {0}", failure.getMessage());
         }
-        if (!failing || database.freeBytes() < ROOM_TO_RESUME_BYTES) {
-            excusedNanos = now;
-        } else if (now - excusedNanos > GIVE_UP_NANOS) {
-            throw new StorageException("cannot flush, though the disk has room", failure);
+        if (database.stopped() && StateFiles.isDamage(failure)) {
+            throw new StorageException("cannot merge", failure);
+        }
+        if (database.stopped() && now - reopenedNanos >= REOPEN_EVERY_NANOS) {
+            reopen();
         }
         failing = true;
         start(failed.writes(), failed.index());
+    }
+
+    private void reopen() {
+        endOtherReaders.run();
+        try {
+            database.reopen();
+        } catch (IOException e) {
+            if (StateFiles.isDamage(e)) {
+                throw new StorageException("cannot flush", e);
+            }
+            LOG.log(Level.WARNING, "Cannot open the database again, and will keep trying: {0}", e.getMessage());
+        }
+        reopenedNanos = System.nanoTime();
     }
 }

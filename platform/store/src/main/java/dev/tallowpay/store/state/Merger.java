@@ -101,7 +101,7 @@ final class Merger implements AutoCloseable {
         }
     }
 
-    /** Abandons the merges under way. The database can only be closed after this. */
+    /** Abandons the merges under way. The database can only be read or closed after this. */
     @Override
     public void close() {
         threads.shutdown();

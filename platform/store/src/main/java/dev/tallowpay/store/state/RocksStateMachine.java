@@ -201,14 +201,13 @@ public final class RocksStateMachine implements StateMachine {
             Storage storage = Storage.of(stored, table, archive, budget, memory);
             Shard shard = new Shard(id, storage, metrics);
             archive.load(storage.archiveFilter());
-            return new Opened(
-                    database,
-                    archive,
-                    memory,
-                    shard,
-                    new Flusher(database, storage, budget.bufferBytes(), shard),
-                    new Warmup(database, storage),
-                    new KeyLoader(database, storage.keyHashes(), storage.tableFilter()));
+            Warmup warmup = new Warmup(database, storage);
+            KeyLoader keyLoader = new KeyLoader(database, storage.keyHashes(), storage.tableFilter());
+            Flusher flusher = new Flusher(database, storage, budget.bufferBytes(), shard, () -> {
+                keyLoader.close();
+                warmup.close();
+            });
+            return new Opened(database, archive, memory, shard, flusher, warmup, keyLoader);
         } catch (IOException | StorageException e) {
             if (archive != null) {
                 archive.close();

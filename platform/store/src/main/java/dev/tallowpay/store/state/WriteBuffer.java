@@ -130,6 +130,9 @@ final class WriteBuffer {
         pages.clear();
         sizeBytes = 0;
         Arrays.fill(bucketSizes, 0);
+        // Bursts come to one bucket after another, so arrays that were kept would add up to far more than one
+        // filling's.
+        Arrays.fill(buckets, NO_WRITES);
     }
 
     private int append(byte[] key, byte @Nullable [] value) {

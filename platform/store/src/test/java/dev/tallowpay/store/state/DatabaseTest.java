@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tallowpay.store.state.records.ShardRecord;
@@ -128,6 +129,28 @@ class DatabaseTest {
         assertThat(fresh.stream().filter(passes).count()).isLessThan(40);
         fresh.forEach(key -> filter.add(StorageKeys.shortHash(key)));
         assertThat(fresh).allMatch(passes);
+    }
+
+    @Test
+    void aListedTableThatRocksDbDeletedIsPutBackButNeverInAnothersPlace() throws IOException {
+        List<byte[]> keys = keys("k", 1);
+        try (Database database = Database.open(folder, Replica.ROOMY)) {
+            for (byte value = 1; value <= 2; value++) {
+                writes.put(keys.getFirst(), new byte[] {value});
+                flush(database);
+            }
+        }
+        List<Path> tables = tableFiles().stream().map(File::toPath).sorted().toList();
+        Files.move(tables.getLast(), folder.resolve("flush.partial"));
+
+        try (Database database = Database.open(folder, Replica.ROOMY)) {
+            assertHolds(database, keys, new byte[][] {{2}});
+        }
+
+        assertThat(Files.size(tables.getFirst())).isEqualTo(Files.size(tables.getLast()));
+        Files.delete(tables.getFirst());
+        assertThatThrownBy(() -> Database.open(folder, Replica.ROOMY)).matches(StateFiles::isDamage);
+        assertThat(tables.getFirst()).doesNotExist();
     }
 
     private static void assertHolds(Database database, List<byte[]> keys, byte[][] values) {

@@ -43,4 +43,23 @@ class WriteBufferTest {
         }
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8 << 20);
     }
+
+    @Test
+    void burstsInOneSlotAfterAnotherLeaveNothingOnTheHeap() {
+        long before = liveHeapBytes();
+        for (int owner = 0; owner < 1_000; owner++) {
+            byte[] key = StorageKeys.owner("o" + owner);
+            for (int write = 0; write < 4_200; write++) {
+                buffer.put(key, null);
+            }
+            buffer.clear();
+        }
+
+        assertThat(liveHeapBytes() - before).isLessThan(16 << 20);
+    }
+
+    private static long liveHeapBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
 }

@@ -15,13 +15,6 @@ final class Checks {
         return text(field, value, Limits.MAX_ID_BYTES);
     }
 
-    /** An account exists from its first use, so a subject given in place of an id would lose the money to a new one. */
-    Checks payee(String field, String value) {
-        return Party.of(value) == null
-                ? id(field, value)
-                : fail(field + " must be an id alone, without a prefix such as shopper:");
-    }
-
     Checks orderId(String value) {
         return text("order_id", value, Limits.MAX_ORDER_ID_BYTES);
     }

@@ -84,7 +84,7 @@ public final class Requests {
                 checks.orderId(request.getRefund().getOrderId())
                         .amount("amount", request.getRefund().getAmount());
             case TOP_UP ->
-                checks.payee("shopper", request.getTopUp().getShopper())
+                checks.id("shopper", request.getTopUp().getShopper())
                         .amount("amount", request.getTopUp().getAmount());
             case LIST_ORDERS -> checks.page(request.getListOrders());
             case LIST_EVENTS -> checks.page(request.getListEvents());

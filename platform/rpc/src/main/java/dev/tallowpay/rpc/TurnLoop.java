@@ -2,7 +2,6 @@ package dev.tallowpay.rpc;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,7 +37,7 @@ final class TurnLoop implements Loop {
         // Netty keeps its pools of buffers and other objects only for threads of this class.
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(false);
-        netty = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+        netty = new ManualIoEventLoop(thread, KeptInEpoll.factory());
     }
 
     /** The part of a frame's wait that was spent behind other work. The pause between turns does not grow with overload. */

@@ -61,7 +61,7 @@ final class AttemptReader {
             throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
                     + "'s, which may not " + route.method + " " + route.template);
         }
-        Envelope.checkUnconditional(inbound);
+        Envelope.checkUnconditional(inbound, route.write());
         String key = route.keyed ? AttemptHeaders.key(inbound) : null;
         long caller = hashes.of(subject);
         Head head = new Head(

@@ -37,11 +37,17 @@ final class Envelope {
         }
     }
 
-    /** A caller who made a request conditional must not have it performed regardless (RFC 9110, 13.1). */
-    static void checkUnconditional(Inbound request) throws BadRequest {
+    /**
+     * A caller who made a request conditional must not have it performed regardless (RFC 9110, 13.1). A cache that only asks
+     * whether its copy of a read is still good is given the whole answer.
+     */
+    static void checkUnconditional(Inbound request, boolean write) throws BadRequest {
         AsciiString noneMatch = request.header(Header.IF_NONE_MATCH);
-        if (request.header(Header.IF_MATCH) != null || (noneMatch != null && noneMatch.contentEquals("*"))) {
-            throw Problem.PRECONDITION_FAILED.because("nothing has an ETag; leave out If-Match and If-None-Match");
+        if (request.header(Header.IF_MATCH) != null
+                || request.header(Header.IF_UNMODIFIED_SINCE) != null
+                || (noneMatch != null && (write || noneMatch.contentEquals("*")))) {
+            throw Problem.PRECONDITION_FAILED.because(
+                    "nothing has an ETag or a date; leave out If-Match, If-None-Match and If-Unmodified-Since");
         }
     }
 

@@ -92,6 +92,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelReadComplete(ChannelHandlerContext context) {
         if (reading && lastBufferFull) {
             age.leaveUnread(now());
+        } else if (reading) {
+            age.emptied(all.horizon().nanos());
         }
         reading = false;
         context.fireChannelReadComplete();

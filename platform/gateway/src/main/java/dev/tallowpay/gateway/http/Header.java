@@ -19,6 +19,7 @@ public enum Header {
     CONTENT_ENCODING("Content-Encoding"),
     IF_MATCH("If-Match"),
     IF_NONE_MATCH("If-None-Match"),
+    IF_UNMODIFIED_SINCE("If-Unmodified-Since"),
     // Only in answers from here on.
     CONTENT_TYPE("Content-Type"),
     OUTCOME("Outcome"),

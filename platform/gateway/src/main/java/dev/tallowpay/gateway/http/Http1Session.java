@@ -4,22 +4,22 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.http.Inbound.Defect;
-import dev.tallowpay.gateway.http2.FrameReader;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -36,22 +36,14 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     /** Closing with unread input resets the connection, which could destroy our last answer. */
     private static final Duration LINGER = Duration.ofSeconds(1);
 
-    /** Reading stops at {@link HttpLimits#PIPELINE}, but all of the last read, up to 64 KiB, is still decoded. */
-    private static final int MAX_DECODED_AHEAD = 2_048;
-
     private static final long NEVER = Long.MAX_VALUE;
 
     private record Received(HttpRequest head, Inbound request) {}
 
     private final Connection connection;
-    private final HttpServerCodec codec = new HttpServerCodec(
-            new HttpDecoderConfig()
-                    // Inbound checks values, for both protocols alike.
-                    .setHeadersFactory(
-                            DefaultHttpHeadersFactory.headersFactory().withValueValidation(false))
-                    .setMaxInitialLineLength(FrameReader.MAX_HEADER_BLOCK_BYTES)
-                    .setMaxHeaderSize(FrameReader.MAX_HEADER_BLOCK_BYTES),
-            MAX_DECODED_AHEAD);
+    private final Http1Decoder decoder = new Http1Decoder();
+    private final CombinedChannelDuplexHandler<?, ?> codec =
+            new CombinedChannelDuplexHandler<>(decoder, new HttpResponseEncoder());
     private final ArrayDeque<Received> waiting = new ArrayDeque<>();
     private @Nullable ChannelHandlerContext context;
 
@@ -61,7 +53,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     private @Nullable Cancellation handling;
     private boolean advancing;
     private boolean closeAnnounced;
-    private boolean closeWhenAnswered;
+    private boolean takesNoMore;
     private boolean sawLastRequest;
     private boolean sentLastAnswer;
     private int waitedBytes;
@@ -71,7 +63,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         this.connection = connection;
     }
 
-    HttpServerCodec codec() {
+    ChannelHandler codec() {
         return codec;
     }
 
@@ -100,6 +92,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             return;
         }
         if (part instanceof HttpRequest head) {
+            decoder.headTaken();
+            if (takesNoMore) {
+                sawLastRequest = true;
+                return;
+            }
             Inbound request = Http1Head.read(head, connection.age().arrivedAt());
             if (connection.idle() && connection.abandonsRequest() && !connection.spares(request)) {
                 // HTTP/1.1 has no other way to end a request, and no earlier one is in progress here.
@@ -128,6 +125,15 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         } else if (owesContinue) {
             advance();
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext unused) {
+        if (decoder.holdsPart()) {
+            receivingSince = Math.min(receivingSince, connection.all().sweep());
+        }
+        // A caller who always has a request on its way would otherwise never be told.
+        takesNoMore |= closeAnnounced && connection.inProgress() > 0;
     }
 
     private void begin(HttpRequest head, Inbound request) {
@@ -167,11 +173,12 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             // Nothing more is kept of a request, which may now wait for many seconds.
             handling = next.request().cancellation();
             boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
+            boolean headOnly = next.head().method().equals(HttpMethod.HEAD);
             connection.hold(-next.request().heldBytes());
             connection.all().handler().handle(next.request(), new Responder(connection) {
                 @Override
                 void send(Outbound answer) {
-                    respond(answer, keptAliveByDefault);
+                    respond(answer, keptAliveByDefault, headOnly);
                 }
             });
         }
@@ -183,9 +190,11 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         connection.setReading(waiting.size() < HttpLimits.PIPELINE);
     }
 
-    private void respond(Outbound answer, boolean keptAliveByDefault) {
+    private void respond(Outbound answer, boolean keptAliveByDefault, boolean headOnly) {
         FullHttpResponse response = new DefaultFullHttpResponse(
-                HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(answer.body()));
+                HTTP_1_1,
+                HttpResponseStatus.valueOf(answer.status()),
+                headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(answer.body()));
         answer.with(Header.DATE, connection.all().date());
         for (Header header : Header.ALL) {
             CharSequence value = answer.header(header);
@@ -219,12 +228,16 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     }
 
     private void linger() {
-        if (closeWhenAnswered || !context().channel().isActive()) {
+        if (inputEnded() || !context().channel().isActive()) {
             context().close();
         } else {
             ((DuplexChannel) context().channel()).shutdownOutput();
             connection.after(LINGER, connection::abort);
         }
+    }
+
+    private boolean inputEnded() {
+        return ((DuplexChannel) context().channel()).isInputShutdown();
     }
 
     private void release(Received received) {
@@ -236,7 +249,9 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     public void abandonRequestsFrom(long sweep) {
         if (!waiting.isEmpty() || handling != null) {
             // We are the ones who keep the caller waiting.
-            receivingSince = receiving == null ? NEVER : connection.all().sweep();
+            receivingSince = receiving == null && !decoder.holdsPart()
+                    ? NEVER
+                    : connection.all().sweep();
         } else if (receivingSince <= sweep && !sentLastAnswer) {
             Received slow = receiving;
             if (slow != null) {
@@ -265,8 +280,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     @Override
     public void closeWhenAnswered() {
         closeAnnounced = true;
-        closeWhenAnswered = true;
-        if (connection.inProgress() == 0) {
+        if (connection.inProgress() == 0 && (!sentLastAnswer || inputEnded())) {
             connection.closeWhenWritten(context());
         }
     }

@@ -21,6 +21,7 @@ final class Http2Input {
     private final Connection connection;
     private ByteBuf gathered = Unpooled.EMPTY_BUFFER;
     private int heldBytes;
+    private long partialSinceSweep;
     private boolean sawPreface;
     private boolean oneRequest;
     private Set<Integer> cancelled = Set.of();
@@ -40,6 +41,7 @@ final class Http2Input {
     /** Hands on the whole frames, and keeps the rest. */
     void decode(FrameReader.Listener listener) throws Http2Exception {
         ByteBuf in = gathered;
+        int unread = in.readableBytes();
         gathered = Unpooled.EMPTY_BUFFER;
         try {
             if (sawPreface || readPreface(in)) {
@@ -47,12 +49,20 @@ final class Http2Input {
                 oneRequest = FrameReader.beginsOneBlockAtMost(in);
                 FrameReader.read(in, listener);
             }
+            if (heldBytes == 0 || in.readableBytes() < unread) {
+                partialSinceSweep = connection.all().sweep();
+            }
             // A copy, or a few bytes could keep a large buffer from the pool for as long as the caller likes.
             keep(in.isReadable() ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(in)) : Unpooled.EMPTY_BUFFER);
         } finally {
             cancelled = Set.of();
             in.release();
         }
+    }
+
+    /** Whether a frame or a header block that began in or before this sweep is still incomplete. */
+    boolean holdsPartFrom(long sweep) {
+        return heldBytes > 0 && partialSinceSweep <= sweep;
     }
 
     /** Whether the stream is reset further on in the input that is being decoded. */

@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.http;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.MAX_INITIAL_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 
 import dev.tallowpay.gateway.http.Inbound.Defect;
@@ -155,6 +157,9 @@ final class Http2Requests {
                 slow.spoil(Defect.TOO_SLOW);
                 advance(stream, false);
             }
+            if (stream.discarding && !stream.closed && stream.receivingSinceSweep <= sweep) {
+                reset(stream, Http2Error.NO_ERROR);
+            }
         }
     }
 
@@ -162,7 +167,9 @@ final class Http2Requests {
     private void advance(Http2Stream stream, boolean last) {
         stream.requestEnded = last;
         Inbound request = stream.receiving;
-        if (request != null && (last || request.defect() != null)) {
+        if (last && stream.discarding) {
+            close(stream);
+        } else if (request != null && (last || request.defect() != null)) {
             stopReceiving(stream, request);
             request.notReadyBefore(connection.age().arrivedAt());
             if (stream.declaredBodyBytes != Http2Stream.ANY_LENGTH
@@ -204,7 +211,9 @@ final class Http2Requests {
         } else if (stream.requestEnded) {
             close(stream);
         } else {
-            reset(stream, Http2Error.NO_ERROR);
+            // A reset would spare the caller the rest, but Java 17's client loses the answer to one.
+            stream.discarding = true;
+            Frames.windowUpdate(output.frames(), stream.id, MAX_INITIAL_WINDOW_SIZE - DEFAULT_WINDOW_SIZE);
         }
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Http2Session extends ChannelInboundHandlerAdapter implements Session, FrameReader.Listener {
     /**
      * Wide enough that a caller's bodies wait in our socket, where we know their age, and not in the caller. A stream's
-     * own window starts out larger than any body that we take, and is never widened.
+     * own window starts out larger than any body that we take, and is widened only to discard one.
      */
     private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
 
@@ -235,6 +235,9 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void abandonRequestsFrom(long sweep) {
         requests().abandonFrom(sweep);
+        if (connection.idle() && requests().none() && input.holdsPartFrom(sweep)) {
+            connection.all().drop(connection, Connections.Drop.IDLE);
+        }
     }
 
     /** A first GOAWAY that rejects nothing. The reply to the PING shows that the caller has seen it. */

@@ -2,7 +2,7 @@ package dev.tallowpay.gateway.http;
 
 import org.jspecify.annotations.Nullable;
 
-/** One HTTP/2 request, from its headers until its answer has been sent or it is reset. */
+/** One HTTP/2 request, from its headers until both sides have ended it or it is reset. */
 final class Http2Stream extends Responder {
     static final long ANY_LENGTH = -1;
 
@@ -22,6 +22,10 @@ final class Http2Stream extends Responder {
     long receivingSinceSweep;
     long declaredBodyBytes = ANY_LENGTH;
     boolean requestEnded;
+
+    /** Its answer has been sent, and the rest of its body is thrown away as it comes. */
+    boolean discarding;
+
     boolean closed;
 
     /** The answer's body, while the caller's windows hold some of it back. */

@@ -3,13 +3,13 @@ package dev.tallowpay.gateway.http;
 import dev.tallowpay.gateway.http2.FrameReader;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -42,7 +42,8 @@ final class Http2Upgrade {
     }
 
     /** Agrees, and replaces the HTTP/1.1 handlers. */
-    static Http2Session accept(ChannelHandlerContext context, HttpServerCodec http1, Connection connection) {
+    static Http2Session accept(
+            ChannelHandlerContext context, CombinedChannelDuplexHandler<?, ?> http1, Connection connection) {
         FullHttpResponse switching =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
         switching

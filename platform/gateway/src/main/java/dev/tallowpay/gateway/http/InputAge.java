@@ -8,6 +8,7 @@ final class InputAge {
     private long arrivedAt;
     private boolean leftUnread;
     private long leftAt;
+    private long emptiedAfter;
     private boolean pinned;
     private boolean behindCut;
     private long pinnedAt;
@@ -15,6 +16,7 @@ final class InputAge {
     /** Input may have waited with the connection in the accept queue, where no poll sees it. */
     InputAge(long horizon, long now) {
         arrivedAt = horizon;
+        emptiedAfter = horizon;
         leaveUnread(now);
     }
 
@@ -22,14 +24,20 @@ final class InputAge {
     void beginRead(long horizon, long heldBackNanos) {
         // A poll that began after we left the socket, and did not lead to a read, found it empty.
         boolean seenEmpty = !leftUnread || horizon - leftAt > 0;
-        if (seenEmpty && horizon - heldBackNanos - arrivedAt > 0) {
-            arrivedAt = horizon - heldBackNanos;
+        long earliest = (seenEmpty ? horizon : emptiedAfter) - heldBackNanos;
+        if (earliest - arrivedAt > 0) {
+            arrivedAt = earliest;
         }
         behindCut &= pinned || !seenEmpty;
         leftUnread = false;
     }
 
-    /** Input may be waiting now, and is as old as the last that was read. */
+    /** A read that began after {@code horizon} took all that the socket had. */
+    void emptied(long horizon) {
+        emptiedAfter = horizon;
+    }
+
+    /** Input may be waiting now, and may have come at any time since the socket was last empty. */
     void leaveUnread(long now) {
         leftUnread = true;
         leftAt = now;

@@ -55,7 +55,11 @@ public final class Frames {
 
     /** Widens the window of the whole connection. */
     public static void windowUpdate(ByteBuf out, int bytes) {
-        head(out, Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, 0).writeInt(bytes);
+        windowUpdate(out, 0, bytes);
+    }
+
+    public static void windowUpdate(ByteBuf out, int stream, int bytes) {
+        head(out, Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, stream).writeInt(bytes);
     }
 
     private static ByteBuf head(ByteBuf out, int length, byte type, int flags, int stream) {

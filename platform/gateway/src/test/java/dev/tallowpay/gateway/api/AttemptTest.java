@@ -51,6 +51,19 @@ class AttemptTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"shopper:ann", "merchant:m1", "operator:o"})
+    void anyShopperWhoCanHoldATokenCanBeToppedUp(String id) throws Exception {
+        Call topUp = Call.of("POST", "/v1/top-ups")
+                .as("operator:o")
+                .key("k")
+                .body("{\"shopper\":\"" + id + "\",\"amount\":5}");
+
+        assertThat(requestOf(Call.checkout("k").as("shopper:" + id)).getCaller())
+                .isEqualTo("shopper:" + id);
+        assertThat(requestOf(topUp).getTopUp().getShopper()).isEqualTo(id);
+    }
+
     @Test
     void carriesTheHeaders() throws Exception {
         Attempt attempt = attemptOf(Call.checkout("k")

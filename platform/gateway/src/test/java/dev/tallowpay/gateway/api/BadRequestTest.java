@@ -52,6 +52,12 @@ class BadRequestTest {
                         "Content-Encoding"),
                 new Bad(good.set("if-match", "\"v1\""), 412, "precondition_failed", "If-Match"),
                 new Bad(good.set("if-none-match", "*"), 412, "precondition_failed", "If-None-Match"),
+                new Bad(good.set("if-none-match", "\"v1\""), 412, "precondition_failed", "If-None-Match"),
+                new Bad(
+                        good.set("if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT"),
+                        412,
+                        "precondition_failed",
+                        "If-Unmodified-Since"),
                 new Bad(Call.of("GET", "/" + "p".repeat(9_000)), 414, "target_too_long", "8192"),
                 field(Call.of("POST", "/v1/keys/k%20/close").as("shopper:ann"), "spaces around it"),
                 field(good.body("[]"), "must be an object"),
@@ -81,8 +87,8 @@ class BadRequestTest {
                         Call.of("POST", "/v1/top-ups")
                                 .as("operator:o")
                                 .key("k")
-                                .body("{\"shopper\":\"shopper:ann\",\"amount\":5}"),
-                        "id alone"),
+                                .body("{\"shopper\":\"\",\"amount\":5}"),
+                        "shopper must be 1 to 128 bytes"),
                 new Bad(good.without("idempotency-key"), 400, "missing_key", "Idempotency-Key"),
                 header(good.key("k".repeat(256)), "1 to 255"),
                 header(good.key("\"\""), "1 to 255"),

@@ -101,6 +101,15 @@ class Http1RulesTest {
         assertThat(wire.call(Call.of("GET", "/" + "p".repeat(40_000))).status()).isEqualTo(414);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40_000})
+    void aWriteWhoseRequestLineCannotBeReadIsToldThatItWasRefused(int padding) throws IOException {
+        Answer answer = send("POST /v1/check outs" + "p".repeat(padding) + " HTTP/1.1|Host: a||");
+
+        assertThat(answer.status()).isEqualTo(padding == 0 ? 400 : 414);
+        assertThat(answer.headers()).containsEntry("outcome", "refused");
+    }
+
     @Test
     void namesTheMethodsAndTheSchemeThatItTakes() throws IOException {
         assertThat(wire.call(Call.of("POST", "/v1/account")).headers()).containsEntry("allow", "GET, HEAD");

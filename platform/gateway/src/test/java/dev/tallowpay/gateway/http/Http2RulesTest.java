@@ -169,13 +169,29 @@ class Http2RulesTest {
 
     @Test
     void framesThatCrossedOurResetAreIgnored() throws Exception {
-        wire.write(wire.encodeHeaders(Call.checkout("k").set("content-length", "99999")));
-        assertThat(wire.read().status()).isEqualTo(413);
+        wire.write(wire.encodeHeaders(Call.checkout("k").set("content-length", "many")));
+        assertThat(wire.read().status()).isEqualTo(400);
         wire.write(
                 join(frame(DATA, 0, 1, new byte[1]), frame(HEADERS, END_HEADERS | END_STREAM, 1, hex("0001780179"))));
 
         assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);
-        assertThat(wire.resets).containsExactly((int) Http2Error.NO_ERROR.code());
+        assertThat(wire.resets).containsExactly((int) Http2Error.PROTOCOL_ERROR.code());
+    }
+
+    @Test
+    void aCallerWhoIsAnsweredEarlyMayFinishSendingItsBody() throws Exception {
+        int length = 200_000;
+        wire.write(wire.encodeHeaders(Call.checkout("k").set("content-length", String.valueOf(length))));
+        assertThat(wire.read().status()).isEqualTo(413);
+
+        Http2Wire.Frame room = wire.readFrame();
+        assertThat(room.type()).isEqualTo(WINDOW_UPDATE);
+        assertThat(room.stream()).isEqualTo(1);
+        assertThat(room.payload().getInt()).isGreaterThan(length);
+        wire.write(
+                join(frame(DATA, 0, 1, new byte[1]), frame(HEADERS, END_HEADERS | END_STREAM, 1, hex("0001780179"))));
+        assertThat(wire.call(Call.checkout("good")).status()).isEqualTo(201);
+        assertThat(wire.resets).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,9 @@ import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
@@ -17,6 +21,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -54,6 +59,50 @@ class LimitsTest {
 
             assertThat(slow.socket.getInputStream().read()).isEqualTo(-1);
             assertThat(mute.socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HTTP_1, 5", "HTTP_1, 23", "HTTP_2, 5", "HTTP_2, 12"})
+    void aPartOfAHeadBehindAWholeRequestIsDropped(Protocol protocol, int bytes) throws Exception {
+        try (TestGateway gateway = gateway(10, 10, 1 << 20, LONG, SHORT);
+                Wire wire = protocol.over(gateway.socket())) {
+            wire.call(NOWHERE);
+            ByteArrayOutputStream both = new ByteArrayOutputStream();
+            both.write(wire.encode(NOWHERE));
+            both.write(wire.encode(NOWHERE), 0, bytes);
+            wire.write(both.toByteArray());
+
+            // Reading frames would acknowledge pings, and so send more.
+            assertThat(new String(wire.socket.getInputStream().readAllBytes(), ISO_8859_1))
+                    .contains("no_such_path");
+        }
+    }
+
+    @Test
+    void anEmptyLineAfterARequestIsNoPartOfTheNext() throws Exception {
+        try (TestGateway gateway = gateway(10, 10, 1 << 20, LONG, SHORT);
+                Http1Wire wire = new Http1Wire(gateway.socket())) {
+            wire.write(Http1Wire.head(NOWHERE) + "\r\n");
+            wire.read();
+            Thread.sleep(SHORT.multipliedBy(3));
+
+            assertThat(wire.call(NOWHERE).status()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void aStreamThatIsAnsweredEarlyAndNeverEndedIsReset() throws Exception {
+        try (TestGateway gateway = gateway(10, 10, 1 << 20, LONG, SHORT);
+                Http2Wire wire = new Http2Wire(gateway.socket(), true)) {
+            wire.write(wire.encodeHeaders(Call.checkout("k").set("content-length", "99999")));
+
+            assertThat(wire.read().status()).isEqualTo(413);
+            assertThat(wire.readUnlessAbandoned()).isEmpty();
+            assertThat(wire.resets).containsExactly((int) Http2Error.NO_ERROR.code());
+            wire.write(Http2Wire.frame(Http2FrameTypes.DATA, 0, 1, new byte[1]));
+            assertThat(wire.call(NOWHERE).status()).isEqualTo(404);
+            assertThat(wire.resets).hasSize(1);
         }
     }
 

@@ -118,6 +118,11 @@ public final class TestGateway implements AutoCloseable {
                         .setTotal(request.getCheckout().getExpectedTotal())));
     }
 
+    public static Verdict receipt(String orderId, long total) {
+        return answer(Response.newBuilder()
+                .setReceipt(Receipt.newBuilder().setOrderId(orderId).setTotal(total)));
+    }
+
     public static Verdict answer(Response.Builder response) {
         return new Verdict(Reply.Answer.of(response.build()), 0, null);
     }

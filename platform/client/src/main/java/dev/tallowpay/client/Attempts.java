@@ -3,16 +3,18 @@ package dev.tallowpay.client;
 import dev.tallowpay.client.Messages.Problem;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 
 /** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
 final class Attempts<T> {
@@ -25,7 +27,7 @@ final class Attempts<T> {
         this.gateways = gateways;
         this.request = request;
         this.intention = new Intention(
-                request.key() != null,
+                request.write(),
                 gateways.size(),
                 gateways.home(startedAt),
                 startedAt,
@@ -34,16 +36,23 @@ final class Attempts<T> {
     }
 
     CompletableFuture<Result<T>> start() {
-        step(this::send);
+        request.flaw().ifPresentOrElse(flaw -> next(false, flaw), () -> step(this::send));
         return result;
     }
 
     private void send() {
+        String authorization = "Bearer " + gateways.settings.token().get();
+        Flaws.ofToken(authorization).ifPresentOrElse(flaw -> next(false, flaw), () -> send(authorization));
+    }
+
+    private void send(String authorization) {
         long now = System.nanoTime();
+        int gateway = intention.gateway();
+        HttpClient http = gateways.connections.current();
         var departure = new Departure(
                 HttpRequest.BodyPublishers.ofString(request.body()), () -> intention.isLate(System.nanoTime() - now));
         CompletableFuture<HttpResponse<String>> sent =
-                gateways.http.sendAsync(build(departure, now), HttpResponse.BodyHandlers.ofString());
+                http.sendAsync(build(departure, authorization, now), HttpResponse.BodyHandlers.ofString());
         result.whenComplete((ended, failure) -> sent.cancel(true));
         CompletableFuture<Survey> survey = new CompletableFuture<>();
         CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
@@ -54,14 +63,18 @@ final class Attempts<T> {
                         Math.min(intention.timeoutNanos(now), intention.patienceNanos(System.nanoTime())),
                         TimeUnit.NANOSECONDS)
                 .whenCompleteAsync(
-                        (response, failure) -> step(() -> {
+                        (response, failure) -> {
                             if (failure == null) {
-                                onAnswer(response, survey);
-                            } else {
-                                sent.cancel(true);
-                                onFailure(unwrap(failure), departure.calledOff(), System.nanoTime() - now, survey);
+                                gateways.connections.answered(http, gateway);
+                                step(() -> onAnswer(response, departure, survey));
+                                return;
                             }
-                        }),
+                            sent.cancel(true);
+                            if (!(unwrap(failure) instanceof IOException)) {
+                                gateways.connections.unanswered(http, gateway, now);
+                            }
+                            step(() -> onFailure(unwrap(failure), departure, System.nanoTime() - now, survey));
+                        },
                         gateways.threads);
     }
 
@@ -83,10 +96,11 @@ final class Attempts<T> {
         };
     }
 
-    private HttpRequest build(Departure body, long now) {
-        HttpRequest.Builder http = HttpRequest.newBuilder(gateways.url(intention.gateway(), request.target()))
+    private HttpRequest build(Departure body, String authorization, long now) {
+        HttpRequest.Builder http = HttpRequest.newBuilder(
+                        gateways.url(intention.gateway(), request.target().text()))
                 .method(request.method(), body)
-                .header("Authorization", "Bearer " + gateways.settings.token().get())
+                .header("Authorization", authorization)
                 .header("Deadline-Ms", Long.toString(intention.deadlineMillis(now)))
                 .header("Patience-Ms", Long.toString(intention.patienceMillis(now)))
                 .header("Attempt", Integer.toString(intention.number()));
@@ -102,10 +116,10 @@ final class Attempts<T> {
         return http.build();
     }
 
-    private void onAnswer(HttpResponse<String> response, CompletableFuture<Survey> survey) {
+    private void onAnswer(HttpResponse<String> response, Departure departure, CompletableFuture<Survey> survey) {
         HttpHeaders headers = response.headers();
         Outcome outcome = Outcome.of(
-                request.key() != null,
+                request.write(),
                 response.statusCode(),
                 headers.firstValue("Outcome").orElse(null));
         Problem unreadable = new Problem(response.statusCode(), "unreadable_answer", "not the API's JSON", null);
@@ -119,7 +133,10 @@ final class Attempts<T> {
                 .orElse(unreadable);
         long hintMillis = headers.firstValueAsLong("Retry-After-Ms").orElse(0);
         long now = System.nanoTime();
-        if (outcome == Outcome.REFUSED && problem.code().equals(Intention.UNREAD)) {
+        if (outcome == Outcome.UNKNOWN || departure.repeated()) {
+            intention.doubt();
+        }
+        if (!outcome.settled() && problem.code().equals(Intention.UNREAD)) {
             // A survey begun only now would find every gateway awake.
             int woken = intention.gateway();
             moveOn(
@@ -141,16 +158,25 @@ final class Attempts<T> {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    private void onFailure(Throwable failure, boolean calledOff, long tookNanos, CompletableFuture<Survey> early) {
+    /** The JDK may hide the reason under an exception of its own, such as "Too many retries". */
+    private static boolean causedBy(Throwable failure, Class<?> reason) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(reason::isInstance);
+    }
+
+    /** Only the departure tells whether the request left. The exception then tells how to go on. */
+    private void onFailure(Throwable failure, Departure departure, long tookNanos, CompletableFuture<Survey> early) {
         int failed = intention.gateway();
         Problem problem = new Problem(0, "no_answer", gateways.url(failed, "") + ": " + failure, null);
-        if (calledOff || (failure instanceof SSLHandshakeException && intention.isLateToBreakOff(tookNanos))) {
+        boolean unconnected = departure.callOff() && failure instanceof IOException;
+        if (departure.late()) {
             next(intention.connectedLate(System.nanoTime()), problem);
-        } else if (failure instanceof HttpConnectTimeoutException) {
+        } else if (unconnected && causedBy(failure, HttpConnectTimeoutException.class)) {
             // A survey begun only now could find a network that has just healed, and send everybody in at once.
             early.completeOnTimeout(Survey.NONE, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
             await(early, Survey.NONE, survey -> failOver(survey, problem));
-        } else if (failure instanceof ConnectException || failure instanceof SSLHandshakeException) {
+        } else if (unconnected && !causedBy(failure, ConnectException.class) && intention.isLateToBreakOff(tookNanos)) {
+            next(intention.connectedLate(System.nanoTime()), problem);
+        } else if (unconnected) {
             moveOn(failed, intention.unreachable(System.nanoTime(), gateways.random.get()), problem);
         } else if (failure instanceof IOException && !early.isDone()) {
             // Java 17.0.15 also ends here when a gateway says GOAWAY, which fails all calls on its connection.

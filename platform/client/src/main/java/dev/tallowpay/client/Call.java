@@ -2,11 +2,15 @@ package dev.tallowpay.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** A request that is ready to be sent. It is immutable, and nothing is sent until you ask. */
+/** A request that is ready to be sent. It is thread-safe, and nothing is sent until you ask. */
 public class Call<T> {
     final Gateways gateways;
     final Request<T> request;
+
+    /** The sends that have begun and have not ended in a refusal. */
+    private final AtomicInteger unrefused = new AtomicInteger();
 
     Call(Gateways gateways, Request<T> request) {
         this.gateways = gateways;
@@ -16,9 +20,25 @@ public class Call<T> {
     /**
      * Sends the request, and again whenever the gateway books a retry, until there is a result or the client's
      * patience ends. Do not wrap this in retries of your own. Cancelling the future stops further attempts.
+     *
+     * <p>A refusal is reported as {@link Outcome#UNKNOWN} if another send of this object may have taken effect.
      */
     public CompletableFuture<Result<T>> sendAsync() {
-        return sendSince(System.nanoTime());
+        if (!request.write()) {
+            return sendSince(System.nanoTime());
+        }
+        unrefused.incrementAndGet();
+        CompletableFuture<Result<T>> sent = sendSince(System.nanoTime());
+        CompletableFuture<Result<T>> folded = sent.thenApply(this::withOtherSends);
+        // Cancelling does not travel back from a dependent future by itself.
+        folded.whenComplete((result, failure) -> sent.cancel(true));
+        return folded;
+    }
+
+    private Result<T> withOtherSends(Result<T> result) {
+        return result.outcome() == Outcome.REFUSED && unrefused.decrementAndGet() > 0
+                ? Result.failed(Outcome.UNKNOWN, result.problem().orElseThrow())
+                : result;
     }
 
     /** The patience counts from {@code startedAt}. */
@@ -38,7 +58,7 @@ public class Call<T> {
             future.cancel(true);
             throw e;
         } catch (ExecutionException e) {
-            throw new IllegalStateException("the call could not be made", e.getCause());
+            throw new IllegalStateException("the call broke off, perhaps after an attempt had left", e.getCause());
         }
     }
 }

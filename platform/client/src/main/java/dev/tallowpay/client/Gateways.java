@@ -9,13 +9,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
 
 /** What the calls of one client share: connections, the gateway to try first, and checks in progress. Thread-safe. */
 final class Gateways {
     final ClientSettings settings;
-    final HttpClient http;
+    final Connections connections;
     final Supplier<RandomGenerator> random;
 
     /** Its threads are daemons that end when idle, so a client needs no closing. */
@@ -30,6 +32,11 @@ final class Gateways {
     private long homeUntil = System.nanoTime();
 
     Gateways(ClientSettings settings, Supplier<RandomGenerator> random) {
+        this(settings, random, HttpClient.Builder::build);
+    }
+
+    Gateways(
+            ClientSettings settings, Supplier<RandomGenerator> random, Function<HttpClient.Builder, HttpClient> build) {
         this.settings = settings;
         this.random = random;
         HttpClient.Builder builder = HttpClient.newBuilder()
@@ -38,11 +45,15 @@ final class Gateways {
         if (settings.tls() != null) {
             builder.sslContext(settings.tls());
         }
-        this.http = builder.build();
+        this.connections = new Connections(() -> build.apply(builder));
     }
 
     Gateways(ClientSettings settings) {
         this(settings, ThreadLocalRandom::current);
+    }
+
+    private SSLContext tls() {
+        return connections.current().sslContext();
     }
 
     int size() {
@@ -107,7 +118,7 @@ final class Gateways {
     /** Each call asks for itself, since the gateway keeps one place for each question. */
     CompletableFuture<Welcome> askForRoom(int gateway) {
         URI url = settings.gateways().get(gateway);
-        return CompletableFuture.supplyAsync(() -> Greeting.send(url, http.sslContext(), true), threads);
+        return CompletableFuture.supplyAsync(() -> Greeting.send(url, tls(), true), threads);
     }
 
     /** Calls that fall silent together share one check of each gateway. */
@@ -123,7 +134,7 @@ final class Gateways {
     private CompletableFuture<Boolean> check(int gateway, Runnable onConnected) {
         URI url = settings.gateways().get(gateway);
         return CompletableFuture.supplyAsync(
-                        () -> Greeting.send(url, http.sslContext(), false, onConnected) != Welcome.NONE, threads)
+                        () -> Greeting.send(url, tls(), false, onConnected) != Welcome.NONE, threads)
                 .completeOnTimeout(false, Survey.REPLY_WITHIN_NANOS, TimeUnit.NANOSECONDS);
     }
 }

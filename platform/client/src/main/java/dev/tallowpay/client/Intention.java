@@ -148,7 +148,7 @@ public final class Intention {
      * @return whether another attempt is due
      */
     public boolean silent(Survey survey, long now, RandomGenerator random) {
-        fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
+        doubt();
         return comeBackUnbooked(survey, 0, now, random);
     }
 
@@ -165,7 +165,7 @@ public final class Intention {
             return silent(Survey.NONE, now, random);
         }
         wasDisconnected = true;
-        fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
+        doubt();
         gateway = anotherGateway(random);
         number++;
         boolean young = ageNanos <= YOUNG_NANOS;
@@ -309,6 +309,11 @@ public final class Intention {
     /** All the attempts so far, folded into one result. */
     public Outcome outcome() {
         return outcome;
+    }
+
+    /** Some copy of the request has left, and no answer speaks for it. */
+    void doubt() {
+        fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
     }
 
     private void fold(Outcome attempt) {

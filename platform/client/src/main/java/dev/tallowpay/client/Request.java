@@ -1,9 +1,29 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.client.Messages.Problem;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What every attempt of one call has in common. The body is empty if there is none. */
-record Request<T>(String method, String target, @Nullable String key, String body, Class<T> answer) {
+/**
+ * What every attempt of one call has in common.
+ *
+ * @param write whether it changes anything. Closing a key does, and has no key of its own
+ * @param body empty if there is none
+ */
+record Request<T>(
+        String method,
+        Target target,
+        boolean write,
+        @Nullable String key,
+        String body,
+        Class<T> answer) {
+    /** Why it must not be sent. */
+    Optional<Problem> flaw() {
+        return target.flaw()
+                .or(() -> Optional.ofNullable(key).flatMap(Flaws::ofKey))
+                .or(() -> Flaws.ofBody(body));
+    }
+
     /** Keys are sent quoted, or their own quotes and outer spaces would be lost. */
     static String quote(String key) {
         return '"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"';

@@ -1,7 +1,5 @@
 package dev.tallowpay.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tallowpay.client.Messages.Account;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Cart;
@@ -15,7 +13,6 @@ import dev.tallowpay.client.Messages.Quote;
 import dev.tallowpay.client.Messages.Receipt;
 import dev.tallowpay.client.Messages.Refund;
 import dev.tallowpay.client.Messages.TopUp;
-import java.net.URLEncoder;
 import java.util.Map;
 import java.util.UUID;
 
@@ -38,58 +35,74 @@ public final class TallowpayClient {
     }
 
     public Write<Price> setPrice(String sku, long price) {
-        return write("PUT", "/v1/products/" + escape(sku), Json.write(Map.of("price", price)), Price.class);
+        return write("PUT", Target.of("/v1/products/%s", sku), Json.write(Map.of("price", price)), Price.class);
     }
 
     public Call<Quote> quote(Basket basket) {
-        return new Call<>(gateways, new Request<>("POST", "/v1/quotes", null, Json.write(basket), Quote.class));
+        return new Call<>(
+                gateways, new Request<>("POST", Target.of("/v1/quotes"), false, null, Json.write(basket), Quote.class));
     }
 
     public Write<CartAddition> addToCart(String merchant, String sku, long quantity) {
-        return write("POST", "/v1/cart/items", Json.write(new CartLine(merchant, sku, quantity)), CartAddition.class);
+        return write(
+                "POST",
+                Target.of("/v1/cart/items"),
+                Json.write(new CartLine(merchant, sku, quantity)),
+                CartAddition.class);
     }
 
     public Write<Cart> removeFromCart(String merchant, String sku) {
-        return write("DELETE", "/v1/cart/items/" + escape(merchant) + "/" + escape(sku), "", Cart.class);
+        return write("DELETE", Target.of("/v1/cart/items/%s/%s", merchant, sku), "", Cart.class);
     }
 
     public Call<Cart> cart() {
-        return get("/v1/cart", Cart.class);
+        return get(Target.of("/v1/cart"), Cart.class);
     }
 
     /** Pays for the basket if it costs exactly {@code expectedTotal}, and is declined otherwise. */
     public Write<Receipt> checkout(Basket basket, long expectedTotal) {
         Map<String, Object> body =
                 Map.of("merchant", basket.merchant(), "items", basket.items(), "expected_total", expectedTotal);
-        return write("POST", "/v1/checkouts", Json.write(body), Receipt.class);
+        return write("POST", Target.of("/v1/checkouts"), Json.write(body), Receipt.class);
     }
 
     public Write<Refund> refund(String orderId, long amount) {
-        return write("POST", "/v1/refunds", Json.write(Map.of("order_id", orderId, "amount", amount)), Refund.class);
+        return write(
+                "POST",
+                Target.of("/v1/refunds"),
+                Json.write(Map.of("order_id", orderId, "amount", amount)),
+                Refund.class);
     }
 
     public Write<TopUp> topUp(String shopper, long amount) {
-        return write("POST", "/v1/top-ups", Json.write(Map.of("shopper", shopper, "amount", amount)), TopUp.class);
+        return write(
+                "POST",
+                Target.of("/v1/top-ups"),
+                Json.write(Map.of("shopper", shopper, "amount", amount)),
+                TopUp.class);
     }
 
     public Call<Account> account() {
-        return get("/v1/account", Account.class);
+        return get(Target.of("/v1/account"), Account.class);
     }
 
     public Call<Orders> orders(String after, int limit) {
-        return get("/v1/orders?after=" + escape(after) + "&limit=" + limit, Orders.class);
+        return get(Target.of("/v1/orders?after=%s&limit=" + limit, after), Orders.class);
     }
 
     public Call<Events> events(String after, int limit) {
-        return get("/v1/events?after=" + escape(after) + "&limit=" + limit, Events.class);
+        return get(Target.of("/v1/events?after=%s&limit=" + limit, after), Events.class);
     }
 
     /** An {@code open} key may still take effect; only closing it settles the matter. */
     public Call<KeyState> lookUpKey(String key) {
-        return get("/v1/keys/" + escape(Request.quote(key)), KeyState.class);
+        return get(Target.ofKey("/v1/keys/%s", key), KeyState.class);
     }
 
-    /** For a key whose {@link Write} is no longer at hand. The value's state is the key's fate. */
+    /**
+     * For a key whose {@link Write} is no longer at hand. The value's state is the key's fate. The outcome speaks of the
+     * close: after {@link Outcome#UNKNOWN} the key may be closed, so close it again.
+     */
     public Call<KeyState> closeKey(String key) {
         return closeKey(gateways, key);
     }
@@ -97,19 +110,15 @@ public final class TallowpayClient {
     static Call<KeyState> closeKey(Gateways gateways, String key) {
         return new Call<>(
                 gateways,
-                new Request<>("POST", "/v1/keys/" + escape(Request.quote(key)) + "/close", null, "", KeyState.class));
+                new Request<>("POST", Target.ofKey("/v1/keys/%s/close", key), true, null, "", KeyState.class));
     }
 
-    private <T> Call<T> get(String target, Class<T> answer) {
-        return new Call<>(gateways, new Request<>("GET", target, null, "", answer));
+    private <T> Call<T> get(Target target, Class<T> answer) {
+        return new Call<>(gateways, new Request<>("GET", target, false, null, "", answer));
     }
 
-    private <T> Write<T> write(String method, String target, String body, Class<T> answer) {
+    private <T> Write<T> write(String method, Target target, String body, Class<T> answer) {
         return new Write<>(
-                gateways, new Request<>(method, target, UUID.randomUUID().toString(), body, answer));
-    }
-
-    private static String escape(String segment) {
-        return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
+                gateways, new Request<>(method, target, true, UUID.randomUUID().toString(), body, answer));
     }
 }

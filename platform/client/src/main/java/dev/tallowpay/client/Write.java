@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.client.Messages.KeyState;
 import dev.tallowpay.client.Messages.Problem;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A change together with its idempotency key. However often it is sent, it takes effect at most once.
@@ -17,28 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Write<T> extends Call<T> {
     private static final int KEY_REUSED = 422;
 
-    /** The sends that have begun and have not ended in a refusal. */
-    private final AtomicInteger unrefused = new AtomicInteger();
-
     Write(Gateways gateways, Request<T> request) {
         super(gateways, request);
-    }
-
-    /** A refusal is reported as {@link Outcome#UNKNOWN} if another send of this object may have taken effect. */
-    @Override
-    public CompletableFuture<Result<T>> sendAsync() {
-        unrefused.incrementAndGet();
-        CompletableFuture<Result<T>> sent = super.sendAsync();
-        CompletableFuture<Result<T>> folded = sent.thenApply(this::withOtherSends);
-        // Cancelling does not travel back from a dependent future by itself.
-        folded.whenComplete((result, failure) -> sent.cancel(true));
-        return folded;
-    }
-
-    private Result<T> withOtherSends(Result<T> result) {
-        return result.outcome() == Outcome.REFUSED && unrefused.decrementAndGet() > 0
-                ? Result.failed(Outcome.UNKNOWN, result.problem().orElseThrow())
-                : result;
     }
 
     /** Store this before sending, and {@link #withKey} takes the write up again after a restart. */
@@ -46,19 +25,27 @@ public final class Write<T> extends Call<T> {
         return requireNonNull(request.key());
     }
 
-    /** The same change under a key of your own, such as your order number: up to 255 printable ASCII characters. */
+    /**
+     * The same change under a key of your own, such as your order number: 1 to 255 printable ASCII characters. With any
+     * other key it is {@link Outcome#REFUSED} without being sent.
+     */
     public Write<T> withKey(String key) {
         return new Write<>(
-                gateways, new Request<>(request.method(), request.target(), key, request.body(), request.answer()));
+                gateways,
+                new Request<>(request.method(), request.target(), true, key, request.body(), request.answer()));
     }
 
     /**
      * Gives the write up, and finds out whether it was too late for that. The result is {@link Outcome#APPLIED} with
      * the first answer, or {@link Outcome#NOT_APPLIED} for good; or {@link Outcome#UNKNOWN} if the service cannot be
      * reached, in which case close it again later. It is {@link Outcome#REFUSED} only if the key belongs to another
-     * request.
+     * request, or is not a valid key.
      */
     public CompletableFuture<Result<T>> closeAsync() {
+        if (Flaws.ofKey(key()).isPresent()) {
+            // Is refused unsent, and says why.
+            return sendAsync();
+        }
         long startedAt = System.nanoTime();
         return TallowpayClient.closeKey(gateways, key())
                 .sendSince(startedAt)

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -48,10 +46,13 @@ class BalancerTest {
             Cluster control = running.control();
             running.write("merchant:m", "PUT /v1/products/a", "price", "{\"price\":7}");
             String token = control.token("shopper:ann", Duration.ofHours(1));
-            URI balancer = URI.create("http://127.0.0.1:" + freePort());
-            Process nginx = nginx(running, balancer);
-            try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
+            List<String> gateways = List.of(
+                    running.gateway(0).url().getAuthority(),
+                    running.gateway(1).url().getAuthority());
+            try (Nginx nginx = Nginx.start(dir, gateways);
+                    ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
                     ScheduledExecutorService arrivals = Executors.newSingleThreadScheduledExecutor()) {
+                URI balancer = nginx.url();
                 Eventually.until("nginx", () -> ready(balancer));
                 var _ = arrivals.scheduleAtFixedRate(
                         () -> {
@@ -69,8 +70,6 @@ class BalancerTest {
                 letCheckoutsArrive();
                 control.kill(List.of(running.gateway(0)));
                 restart(running, 0);
-            } finally {
-                nginx.destroyForcibly();
             }
 
             assertThat(checkouts).map(Future::resultNow).containsOnly(201);
@@ -110,29 +109,5 @@ class BalancerTest {
                         HttpResponse.BodyHandlers.discarding())
                 .handle((answer, _) -> answer != null && answer.statusCode() == 200)
                 .join();
-    }
-
-    private Process nginx(TestCluster running, URI listen) throws IOException {
-        String shipped = Files.readString(Shell.ROOT.resolve("ops/nginx.conf"))
-                .replace("127.0.0.1:8080", running.gateway(0).url().getAuthority())
-                .replace("127.0.0.1:8081", running.gateway(1).url().getAuthority())
-                .replace("127.0.0.1:8000", listen.getAuthority());
-        Path config = Files.writeString(dir.resolve("nginx.conf"), """
-                daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
-                http {
-                    access_log off; client_body_temp_path body; proxy_temp_path proxy;
-                    fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-                    %s
-                }""".formatted(shipped));
-        return new ProcessBuilder("nginx", "-e", "stderr", "-p", dir.toString(), "-c", config.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(dir.resolve("nginx.out").toFile())
-                .start();
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

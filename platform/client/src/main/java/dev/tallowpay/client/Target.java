@@ -1,0 +1,28 @@
+package dev.tallowpay.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.client.Messages.Problem;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** A path and query with the caller's texts in it, and what is wrong with those. */
+record Target(String text, Optional<Problem> flaw) {
+    /** Each {@code %s} of the pattern stands for one of the texts. */
+    static Target of(String pattern, String... texts) {
+        return new Target(
+                pattern.formatted(Arrays.stream(texts).map(Target::escape).toArray()),
+                Arrays.stream(texts)
+                        .flatMap(text -> Flaws.ofText(text).stream())
+                        .findFirst());
+    }
+
+    static Target ofKey(String pattern, String key) {
+        return new Target(of(pattern, Request.quote(key)).text(), Flaws.ofKey(key));
+    }
+
+    private static String escape(String segment) {
+        return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The shipped nginx configuration, in front of stand-ins that fail on cue. */
+class BalancerRulesTest {
+    private static final int KEYS = 40;
+
+    @AutoClose
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void stop() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void aRefusalIsUnknownExactlyIfAnEarlierCopyReachedAGateway() throws Exception {
+        Set<String> swallowed = ConcurrentHashMap.newKeySet();
+        String dying = gateway(exchange -> {
+            swallowed.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+            exchange.close();
+        });
+        try (Nginx nginx = Nginx.start(dir, List.of(dying, dead(2), gateway(answering(503, "refused"))))) {
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(outcomes(nginx.url(), "k" + key))
+                        .containsExactly(swallowed.contains("k" + key) ? "unknown" : "refused");
+            }
+            assertThat(swallowed).hasSizeBetween(1, KEYS - 1);
+        }
+    }
+
+    @Test
+    void everyKeyFindsTheOneGatewayThatLives() throws Exception {
+        List<String> gateways = new ArrayList<>(List.of(gateway(answering(201, "applied"))));
+        for (int host = 2; host < 41; host++) {
+            gateways.add(dead(host));
+        }
+        try (Nginx nginx = Nginx.start(dir, gateways)) {
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
+            }
+        }
+    }
+
+    private List<String> outcomes(URI balancer, String key) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(balancer.resolve("/v1/checkouts"))
+                .header("Idempotency-Key", key)
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.discarding())
+                .headers()
+                .allValues("Outcome");
+    }
+
+    private static HttpHandler answering(int status, String outcome) {
+        return exchange -> {
+            exchange.getResponseHeaders().add("Outcome", outcome);
+            exchange.sendResponseHeaders(status, -1);
+            exchange.close();
+        };
+    }
+
+    private String gateway(HttpHandler handler) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        servers.add(server);
+        server.start();
+        return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    /** A port that this test holds, so that nobody else can listen on all its addresses. */
+    private String dead(int host) {
+        return "127.0.0." + host + ":" + servers.getFirst().getAddress().getPort();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tallowpay.system;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** nginx with the shipped configuration, in which only the addresses are changed. */
+record Nginx(Process process, URI url) implements AutoCloseable {
+    static Nginx start(Path dir, List<String> gateways) throws IOException {
+        Shell.require("nginx");
+        URI url = URI.create("http://127.0.0.1:" + freePort());
+        String servers =
+                gateways.stream().map(gateway -> "server " + gateway + "$1").collect(joining("\n"));
+        String shipped = Files.readString(Shell.ROOT.resolve("ops/nginx.conf"))
+                .replaceFirst("server 127.0.0.1:8080(.*)\\s+server 127.0.0.1:8081.*", servers)
+                .replace("127.0.0.1:8000", url.getAuthority());
+        Path config = Files.writeString(dir.resolve("nginx.conf"), """
+                daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
+                http {
+                    access_log off; client_body_temp_path body; proxy_temp_path proxy;
+                    fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+                    %s
+                }""".formatted(shipped));
+        Process process = new ProcessBuilder("nginx", "-e", "stderr", "-p", dir.toString(), "-c", config.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("nginx.out").toFile())
+                .start();
+        // It writes this file once it listens.
+        Eventually.until("nginx", () -> Files.exists(dir.resolve("nginx.pid")));
+        return new Nginx(process, url);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly();
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}

@@ -40,6 +40,7 @@ public final class Cluster {
 
     private final Function<Slot, Launch> launches;
     private final Optional<String> host;
+    private final OwnHosts ownHosts;
     private final Processes processes;
     private volatile Layout layout;
 
@@ -47,6 +48,7 @@ public final class Cluster {
         this.folder = folder;
         this.launches = launches;
         this.host = host;
+        this.ownHosts = new OwnHosts(host);
         this.processes = new Processes(folder);
         this.layout = layout;
     }
@@ -79,7 +81,7 @@ public final class Cluster {
         return new Cluster(folder, layout, launches, host);
     }
 
-    /** The same cluster, as seen by one of its machines. Without this, every host is taken to be this machine. */
+    /** The same cluster, as seen by one of its machines. Without this, it is every host whose address it has. */
     public Cluster onHost(String name) {
         List<String> names = Stream.concat(
                         map().machines().stream().map(Machine::name),
@@ -108,9 +110,11 @@ public final class Cluster {
         return host;
     }
 
-    /** The same cluster, as seen by the node's host, unless this machine is known to be another. */
+    /** The same cluster, as seen by the node's host, unless this machine is known to be another, or to play several. */
     public Cluster hosting(Slot slot) {
-        return host.isPresent() || topology().hosts().size() == 1
+        boolean playsOthers = localSlots().stream()
+                .anyMatch(other -> !other.host().equals(slot.host()) && Files.exists(NodeConfigs.file(folder, other)));
+        return host.isPresent() || topology().hosts().size() == 1 || playsOthers
                 ? this
                 : onHost(slot.host().name());
     }
@@ -176,7 +180,8 @@ public final class Cluster {
 
     /** The slots whose processes run on this machine, those that a change under way is bringing included. */
     public List<Slot> localSlots() {
-        return layout.slotsOn(this::isLocal);
+        Layout current = layout;
+        return current.slotsOn(ownHosts.in(current.map()));
     }
 
     public Slot slot(Posting posting) {
@@ -300,11 +305,12 @@ public final class Cluster {
         processes.terminateAll();
     }
 
-    /** Drains and stops this machine's nodes that the map has no place for here, and brings cluster.json up to date. */
+    /** Drains and stops this machine's nodes that the map has no place for, and brings cluster.json up to date. */
     public void stopStrays(Duration grace) {
         List<ProcessId> strays = folder.locked(() -> {
             reload();
-            return processes.allBut(localSlots().stream().filter(this::runs).toList());
+            return processes.allBut(
+                    map().postings().stream().map(this::slot).filter(this::runs).toList());
         });
         Processes.terminateAfter(strays, grace);
         folder.locked(() -> {
@@ -389,10 +395,10 @@ public final class Cluster {
     }
 
     public boolean isLocal(Slot slot) {
-        return isLocal(slot.host().name());
+        return isLocal(slot.posting());
     }
 
-    public boolean isLocal(String hostName) {
-        return host.map(hostName::equals).orElse(true);
+    public boolean isLocal(Posting node) {
+        return ownHosts.in(map()).test(node);
     }
 }

@@ -40,11 +40,11 @@ final class Layout {
     }
 
     /** One slot for each name that may run on these hosts: those in force, and then those that are on their way. */
-    List<Slot> slotsOn(Predicate<String> host) {
+    List<Slot> slotsOn(Predicate<Posting> host) {
         int stores = map.inForce(Tier.STORE).size();
         Map<String, Slot> byName = new LinkedHashMap<>();
         map.postings().stream()
-                .filter(node -> host.test(node.host()))
+                .filter(host)
                 .filter(node -> node.tier() != Tier.STORE || node.stage() != Stage.PLANNED || node.index() >= stores)
                 .forEach(node -> byName.putIfAbsent(node.name(), slot(node)));
         return List.copyOf(byName.values());

@@ -23,9 +23,21 @@ final class Departures {
 
     void await() {
         cluster.stopStrays(GRACE);
-        List<String> stores = cluster.localSlots().stream().map(Slot::name).toList();
-        List<String> left = cluster.slots(Tier.STORE).stream()
-                .filter(slot -> !stores.contains(slot.name()) && Files.exists(cluster.dataDir(slot)))
+        List<String> own = cluster.localSlots().stream().map(Slot::name).toList();
+        List<Slot> elsewhere = cluster.slots(Tier.STORE).stream()
+                .filter(slot -> !own.contains(slot.name()) && Files.exists(cluster.dataDir(slot)))
+                .toList();
+        if (elsewhere.isEmpty()) {
+            return;
+        }
+        // A folder is not needed if its group has three replicas that are ready, and none of them runs on it.
+        Census census = Census.ofStores(cluster);
+        List<String> left = elsewhere.stream()
+                .filter(slot -> cluster.pid(slot).isEmpty())
+                .filter(slot -> cluster.slots(Tier.STORE).stream()
+                        .filter(replica -> replica.group() == slot.group())
+                        .map(Slot::posting)
+                        .allMatch(census::ready))
                 .map(Slot::name)
                 .toList();
         if (!left.isEmpty()) {

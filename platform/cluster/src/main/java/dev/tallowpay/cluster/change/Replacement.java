@@ -157,7 +157,7 @@ public final class Replacement {
         if (!census.hasLeader(holder.group())) {
             return Optional.of("a leader of store group " + holder.group());
         }
-        return cluster.isLocal(holder.host()) && !census.ready(holder)
+        return cluster.isLocal(holder) && !census.ready(holder)
                 ? Optional.of(census.describe(holder))
                 : Optional.empty();
     }
@@ -177,7 +177,7 @@ public final class Replacement {
 
     private void report(Posting holder) {
         progress.accept(
-                cluster.isLocal(holder.host())
+                cluster.isLocal(holder)
                         ? "%s has been rebuilt on %s".formatted(holder.name(), holder.host())
                         : "Store group %d serves without %s. It is rebuilt when it next starts on %s"
                                 .formatted(holder.group(), holder.name(), holder.host()));

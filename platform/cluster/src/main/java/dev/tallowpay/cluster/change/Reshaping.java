@@ -76,7 +76,7 @@ public final class Reshaping {
         ClusterMap planned = Planner.plan(map, topology, ports.beside(map));
         Limits.checkSeats(map, planned);
         planned.arrivals().stream()
-                .filter(node -> cluster.isLocal(node.host())
+                .filter(node -> cluster.isLocal(node)
                         && map.postings().stream()
                                 .noneMatch(other -> other.isSameNodeAs(node)
                                         && other.address().equals(node.address())))

@@ -101,8 +101,7 @@ final class Steps {
     /** Only the host that a node moves to begins the move, so no group waits for a host whose command is not running. */
     private boolean beginMove(ClusterMap map) {
         List<Posting> moves = map.arrivals().stream()
-                .filter(node ->
-                        cluster.isLocal(node.host()) && map.inForce(node).isPresent())
+                .filter(node -> cluster.isLocal(node) && map.inForce(node).isPresent())
                 .toList();
         long incoming =
                 moves.stream().filter(node -> node.stage() == Stage.INCOMING).count();
@@ -112,7 +111,7 @@ final class Steps {
             if (store && (incoming >= SEATS_MOVING_HERE || isChanging(map, node.group()))) {
                 continue;
             }
-            if (cluster.isLocal(old.host())) {
+            if (cluster.isLocal(old)) {
                 if (restarted.isEmpty() && (!store || othersAreReady(map, old))) {
                     restartElsewhere(old, node);
                     return true;

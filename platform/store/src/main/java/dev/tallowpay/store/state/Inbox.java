@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Deliver;
+import dev.tallowpay.store.api.Mark;
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Receipt;
@@ -71,12 +72,17 @@ final class Inbox {
         }
         // A comparison follows each election, so a shard that was rolled back to before a move hears of it again.
         ByteString news = misdirected || sends.isEmpty() ? shard.news() : ByteString.EMPTY;
-        return Receipt.newBuilder()
+        Receipt.Builder receipt = Receipt.newBuilder()
                 .setSource(parcel.getSource())
                 .setDestination(shard.number())
-                .setEpoch(vouched ? epoch : received.epoch())
-                .setThroughSequence(vouched ? sequence : received.sequence())
                 .setRecollection(link.recollection().toBuilder().setPlacement(news));
+        // This data may yet be replaced by a better copy, so the source must keep what it has.
+        if (links.lostHistory()) {
+            Mark known = parcel.getRecollection().getAcknowledged();
+            return receipt.setEpoch(known.getEpoch()).setThroughSequence(known.getSequence());
+        }
+        return receipt.setEpoch(vouched ? epoch : received.epoch())
+                .setThroughSequence(vouched ? sequence : received.sequence());
     }
 
     private List<Arrival> open(Parcel parcel) {

@@ -86,7 +86,9 @@ final class Outbox {
             if (stream.isLeased(nowMillis) || pull.getSkipDestinationsList().contains(destination)) {
                 continue;
             }
-            if (stream.backlog() > 0 && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis) {
+            if (stream.backlog() > 0
+                    && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis
+                    && !links.with(destination).otherLostHistory()) {
                 List<ByteString> sends = stream.oldest(pages);
                 // A backup's lease would stop the first relay, whenever that is merely slow.
                 if (!pulled.getOutranked()) {

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 /** Two shards that pay each other, while either is rolled back. */
 class LostHistoryTest {
@@ -85,6 +86,31 @@ class LostHistoryTest {
                 }
             }
             goesOnOnceTheLossIsAccepted(shards, random);
+        }
+    }
+
+    @Test
+    void creditsThatWaitForARolledBackShardArriveOnceItsNewestDataIsBack() throws IOException {
+        Random random = new Random(1);
+        try (Scratch scratch = Scratch.create();
+                Replica first = new Replica(scratch.resolve("0"), 0, 2);
+                Replica second = new Replica(scratch.resolve("1"), 1, 2)) {
+            List<Replica> shards = List.of(first, second);
+            second.state().checkpoint(scratch.resolve("old"));
+            pay(shards, 0, random);
+            settle(shards);
+            second.state().checkpoint(scratch.resolve("newest"));
+            pay(shards, 0, random);
+            pay(shards, 0, random);
+
+            for (String copy : List.of("old", "newest")) {
+                second.state().restore(scratch.resolve(copy), () -> false);
+                second.beginTerm();
+                settle(shards);
+                assertThat(second.gauge("tallowpay_store_history_lost")).isEqualTo(copy.equals("old") ? 1 : 0);
+            }
+
+            assertThat(feed(shards, 1, 1)).hasSize(3).isEqualTo(feed(shards, 0, 0));
         }
     }
 

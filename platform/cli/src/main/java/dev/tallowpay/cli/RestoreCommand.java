@@ -3,7 +3,6 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.cut.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,12 +26,14 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Instant began = Restore.run(from, dir, host);
+        Restore.Result restored = Restore.run(from, dir, host);
         System.out.printf(
                 "Restored %s as of %s. Start it with 'up'.%n"
                         + "Later writes are forgotten, acknowledged or not, and their keys are open again: a caller who"
-                        + " repeats one is charged anew, and a key that was closed or declined can take effect.%n",
-                dir, began);
+                        + " repeats one is charged anew, and a key that was closed or declined can take effect.%n"
+                        + "The token keys are those of %s. If a rotation has not reached that folder, put the cluster's"
+                        + " newest keys in their place before 'up'.%n",
+                dir, restored.began(), restored.keysFrom());
         return ExitCode.OK;
     }
 }

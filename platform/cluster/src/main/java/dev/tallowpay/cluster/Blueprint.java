@@ -1,7 +1,11 @@
 package dev.tallowpay.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.files.Sha256;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.rpc.SlotTable;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -23,14 +27,12 @@ public record Blueprint(
         long openingCredit,
         Map<String, String> secrets,
         @Nullable String slots) {
-    public static Blueprint of(Cluster cluster) {
+    public static Blueprint of(Cluster cluster) throws IOException {
         Folder folder = new Folder(cluster.dir());
         Topology topology = cluster.topology();
-        Map<String, String> secrets = new TreeMap<>();
-        for (Path file : List.of(
-                folder.tokenKey(),
-                folder.authority().certificate(),
-                folder.authority().key())) {
+        Map<String, String> secrets = new TreeMap<>(TokenKeyFiles.of(cluster).byName());
+        for (Path file :
+                List.of(folder.authority().certificate(), folder.authority().key())) {
             if (Files.exists(file)) {
                 secrets.put(name(folder, file), Base64.getEncoder().encodeToString(folder.read(file)));
             }
@@ -41,6 +43,24 @@ public record Blueprint(
                 topology.openingCredit(),
                 secrets,
                 MapText.format(cluster.slotTable()));
+    }
+
+    public TokenKeyFiles tokenKeys() {
+        Map<String, String> keys = new TreeMap<>(secrets);
+        keys.keySet().removeIf(name -> !TokenKeyFiles.isOne(name));
+        return new TokenKeyFiles(keys);
+    }
+
+    public Blueprint with(TokenKeyFiles keys) {
+        Map<String, String> changed = new TreeMap<>(secrets);
+        changed.keySet().removeIf(TokenKeyFiles::isOne);
+        changed.putAll(keys.byName());
+        return new Blueprint(topology, shards, openingCredit, changed, slots);
+    }
+
+    /** The same for all blueprints that make the same folder, whatever their token keys. */
+    String digest() {
+        return Sha256.of(with(new TokenKeyFiles(Map.of())).toString().getBytes(UTF_8));
     }
 
     SlotTable slotTable() {

@@ -1,10 +1,14 @@
 package dev.tallowpay.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.folder.Seat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,13 +39,15 @@ public final class Seeding implements AutoCloseable {
         Folder folder = new Folder(dir);
         requireRoom(folder, blueprint, host);
         Folders.create(folder.dir());
-        FileChannel lock = FileChannel.open(folder.restoring(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel lock = FileChannel.open(
+                folder.restoring(), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
             if (lock.tryLock() == null) {
                 throw new IOException("another restore is filling " + dir);
             }
+            requireSameBlueprint(folder, blueprint, lock);
             Folders.sync(folder.dir());
-            blueprint.putBack(folder, folder.tokenKey());
+            blueprint.tokenKeys().writeTo(folder);
             Cluster whole = folder.initialised() ? Cluster.open(dir) : create(folder, blueprint);
             folder.keep(whole.map().with(blueprint.slotTable()));
             whole.reload();
@@ -52,6 +58,14 @@ public final class Seeding implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
+        }
+    }
+
+    /** Until then the folder may lack its topology, and must not be given another. */
+    public static void requireFinished(Path dir) {
+        Folder folder = new Folder(dir);
+        if (Files.exists(folder.restoring())) {
+            throw new InputException("the restore into " + folder.dir() + " has not finished; run it again");
         }
     }
 
@@ -72,7 +86,9 @@ public final class Seeding implements AutoCloseable {
         return Files.createDirectories(data.snapshots().resolve("restored"));
     }
 
-    public void seed(Slot store, Path checkpoint) throws IOException {
+    /** The checkpoint ends with the entry of this index. */
+    public void seed(Slot store, Path checkpoint, long index) throws IOException {
+        LineageFile.endAt(checkpoint, index);
         data(store).seed(checkpoint);
         StoreSeats.prepare(folder, store);
     }
@@ -107,6 +123,24 @@ public final class Seeding implements AutoCloseable {
         } else if (host.isPresent()) {
             throw new InputException(
                     "--host needs the secrets that all hosts share: run 'init' once, and copy its folder to each host");
+        }
+    }
+
+    /**
+     * What an interrupted restore has taken from its backup would pass for the work of {@code init}, so the mark names
+     * it. Closing any other descriptor of the mark would end the lock.
+     */
+    private static void requireSameBlueprint(Folder folder, Blueprint blueprint, FileChannel mark) throws IOException {
+        ByteBuffer own = UTF_8.encode(blueprint.digest());
+        ByteBuffer found = ByteBuffer.allocate(own.remaining());
+        if (mark.read(found, 0) > 0 && !found.flip().equals(own)) {
+            throw new InputException(
+                    folder.dir()
+                            + " is half restored from a backup with another topology, or of another cluster; restore into a new folder");
+        }
+        if (!folder.initialised()) {
+            mark.write(own, 0);
+            mark.force(true);
         }
     }
 

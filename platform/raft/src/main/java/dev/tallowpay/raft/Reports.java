@@ -32,7 +32,13 @@ final class Reports {
     private final Map<Integer, Heard> heard = new TreeMap<>();
 
     void put(int from, long term, Report report) {
-        heard.put(from, new Heard(term, report));
+        Report.Builder sound = report.toBuilder();
+        // A peer that runs release 0.4.0 has not mended its own.
+        if (report.getAdmitted()) {
+            sound.getAncestryBuilder()
+                    .setLineage(Openings.beforeAnyFork(report.getAncestry().getLineage()));
+        }
+        heard.put(from, new Heard(term, sound.build()));
     }
 
     /** The latest from each peer that is not lost. One that has been outvoted counts as an empty disk. */

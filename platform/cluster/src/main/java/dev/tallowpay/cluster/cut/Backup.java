@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.cluster.Blueprint;
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.ClusterException;
+import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.cut.PinnedFile;
@@ -50,29 +52,45 @@ public final class Backup {
     public static Result take(Cluster cluster, Path out) throws IOException {
         try (BackupFolder folder = BackupFolder.forWriting(out, cluster.id())) {
             AtomicLong fetchedBytes = new AtomicLong();
-            // Before the cut, so that the restored map never has a slot further on than the restored data.
-            Blueprint blueprint = Blueprint.of(cluster);
-            return Cuts.with(cluster, lastSources(folder), cut -> {
+            Path place = out.toAbsolutePath().normalize();
+            KnownBackups.add(cluster, place);
+            List<Contents.Shard> last = lastShards(folder);
+            Set<String> lastSources = last.stream().map(Contents.Shard::source).collect(Collectors.toSet());
+            return Cuts.with(cluster, lastSources, cut -> {
+                requireNoOlder(cut, last, out);
+                // The map as it was read before this cut, so that it never has a slot further on than the data.
+                Blueprint blueprint = Blueprint.of(cluster);
                 Backup backup = new Backup(cut, folder.blobs(), fetchedBytes);
                 Contents contents = new Contents(
                         Contents.VERSION,
                         cut.id(),
                         cut.began().toString(),
                         blueprint,
-                        Shards.each(cut.shards(), backup::copy));
-                folder.commit(contents);
+                        Shards.each(cut.shards(), backup::copy),
+                        new Contents.Places(cluster.id(), cluster.dir().toString(), place.toString()));
+                // A key may have been retired during the copy.
+                folder.commit(contents.with(TokenKeyFiles.of(cluster)));
                 return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());
             });
         }
     }
 
-    private static Set<String> lastSources(BackupFolder folder) {
+    private static List<Contents.Shard> lastShards(BackupFolder folder) {
         try {
-            return folder.contents().shards().stream()
-                    .map(Contents.Shard::source)
-                    .collect(Collectors.toSet());
+            return folder.contents().shards();
         } catch (IOException noneOrDamaged) {
-            return Set.of();
+            return List.of();
+        }
+    }
+
+    /** The last backup may be the only copy of what a group has lost. */
+    private static void requireNoOlder(Cut cut, List<Contents.Shard> last, Path out) {
+        for (int shard = 0; shard < Math.min(cut.shards(), last.size()); shard++) {
+            if (cut.pin(shard).getIndex() < last.get(shard).index()) {
+                throw new ClusterException(
+                        "store group %d has older data than %s, so it has lost history. Restore that backup, or give a new folder"
+                                .formatted(shard, out));
+            }
         }
     }
 

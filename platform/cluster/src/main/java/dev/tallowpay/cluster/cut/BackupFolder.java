@@ -38,7 +38,9 @@ final class BackupFolder implements AutoCloseable {
     private BackupFolder(Path dir, FileChannel lock, boolean shared) throws IOException {
         this.dir = dir;
         this.lock = lock;
-        if (lock.tryLock(0, Long.MAX_VALUE, shared) == null) {
+        // Generations made with hard links share the file, so each locks a byte of its own.
+        long own = (Long) Files.getAttribute(dir, "unix:ino") & (Long.MAX_VALUE >> 1);
+        if (lock.tryLock(own, 1, shared) == null) {
             lock.close();
             throw new IOException("another backup or restore is using " + dir);
         }
@@ -69,10 +71,13 @@ final class BackupFolder implements AutoCloseable {
         return folder;
     }
 
+    static BackupFolder forAmending(Path dir, String cluster) throws IOException {
+        requireFinished(dir);
+        return forWriting(dir, cluster);
+    }
+
     static BackupFolder forReading(Path dir) throws IOException {
-        if (!Files.exists(dir.resolve(OWNER)) || !Files.exists(dir.resolve(CONTENTS))) {
-            throw new InputException(dir + " holds no finished backup");
-        }
+        requireFinished(dir);
         return new BackupFolder(dir, FileChannel.open(dir.resolve(OWNER), READ), true);
     }
 
@@ -81,6 +86,11 @@ final class BackupFolder implements AutoCloseable {
     }
 
     Contents contents() throws IOException {
+        return contentsOf(dir);
+    }
+
+    /** The list is replaced in one step, so reading it needs no lock. */
+    static Contents contentsOf(Path dir) throws IOException {
         Path file = dir.resolve(CONTENTS);
         try {
             JsonNode sealed = JSON.readTree(Files.readAllBytes(file));
@@ -110,6 +120,12 @@ final class BackupFolder implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    private static void requireFinished(Path dir) {
+        if (!Files.exists(dir.resolve(OWNER)) || !Files.exists(dir.resolve(CONTENTS))) {
+            throw new InputException(dir + " holds no finished backup");
+        }
     }
 
     private static String checksum(JsonNode contents) {

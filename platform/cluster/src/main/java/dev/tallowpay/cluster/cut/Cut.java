@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Slot;
@@ -57,10 +59,9 @@ final class Cut implements AutoCloseable {
         try {
             Shards.each(shards(), shard -> ask(leaders.get(shard), "hold", id, Long.toString(longestHold.toMillis())));
             pins = Shards.each(shards(), shard -> {
-                String commit = consoles.ask(leaders.get(shard), PATIENCE, "status")
-                        .path("commit")
-                        .asText();
-                return Pinned.parseFrom(ask(sources.get(shard), "pin", id, commit));
+                // A leader's own word is not enough: it may have been deposed without knowing.
+                String index = new String(ask(leaders.get(shard), "confirmed-index"), UTF_8);
+                return Pinned.parseFrom(ask(sources.get(shard), "pin", id, index));
             });
         } finally {
             Consoles.each(leaders, leader -> tell(leader, "release"));

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Directory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,10 +24,14 @@ final class Cuts {
 
     /** Checkpoints come from the preferred replicas where those are fit. */
     static <T> T with(Cluster cluster, Set<String> preferred, Use<T> use) throws IOException {
-        int shards = cluster.topology().shards();
         Set<String> failed = new HashSet<>();
         for (int attempt = 1; ; attempt++) {
             try {
+                if (attempt > 1) {
+                    // A growth may have listed another group meanwhile.
+                    new Directory(cluster).refresh();
+                }
+                int shards = cluster.topology().shards();
                 Groups groups = new Groups(cluster);
                 try (Cut cut =
                         new Cut(cluster, Shards.each(shards, shard -> groups.source(shard, preferred, failed)))) {

@@ -13,26 +13,34 @@ import java.util.Optional;
 public final class Restore {
     private Restore() {}
 
-    /** Returns the instant up to which the backup holds every acknowledged write. */
-    public static Instant run(Path from, Path dir, Optional<String> host) throws IOException {
+    /**
+     * What a restore came to.
+     *
+     * @param began the backup holds every write that was acknowledged before this instant
+     * @param keysFrom where the token keys were taken from
+     */
+    public record Result(Instant began, Path keysFrom) {}
+
+    public static Result run(Path from, Path dir, Optional<String> host) throws IOException {
         try (BackupFolder backup = BackupFolder.forReading(from)) {
             Contents contents = backup.contents();
-            try (Seeding seeding = Seeding.begin(dir, contents.cluster(), contents.cut(), host)) {
+            LatestKeys latest = LatestKeys.of(from, contents);
+            try (Seeding seeding = Seeding.begin(dir, contents.cluster().with(latest.keys()), contents.cut(), host)) {
                 List<Slot> stores = seeding.stores();
                 Shards.each(stores.size(), index -> {
                     Slot store = stores.get(index);
                     Path checkpoint = seeding.emptyCheckpoint(store);
-                    for (Contents.Item item :
-                            contents.shards().get(store.group()).files()) {
+                    Contents.Shard shard = contents.shards().get(store.group());
+                    for (Contents.Item item : shard.files()) {
                         backup.blobs().extract(item, checkpoint);
                     }
                     Folders.sync(checkpoint);
-                    seeding.seed(store, checkpoint);
+                    seeding.seed(store, checkpoint, shard.index());
                     return store;
                 });
                 seeding.finish();
             }
-            return Instant.parse(contents.began());
+            return new Result(Instant.parse(contents.began()), latest.place());
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tallowpay.store.cut;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Call;
@@ -15,6 +17,7 @@ import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.Tail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,11 +32,12 @@ import java.util.concurrent.Executors;
 public final class StoreConsole implements Console {
     private static final byte[] DONE = {};
     private static final Duration SWEEP = Duration.ofSeconds(5);
-    private static final Duration WRITE_LIMIT = Duration.ofSeconds(5);
+    private static final Duration REQUEST_LIMIT = Duration.ofSeconds(5);
 
     private final Node node;
     private final int shard;
     private final SettlementHold hold;
+    private final CheckpointSource source;
     private final Pins pins;
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("cut").daemon().factory());
@@ -41,6 +45,7 @@ public final class StoreConsole implements Console {
     /** Checkpoints are made in {@code scratch}, which the replica empties when it starts. */
     public StoreConsole(Node node, Service replica, CheckpointSource source, Path scratch) {
         this.node = node;
+        this.source = source;
         shard = node.self().index() / Roster.REPLICAS;
         hold = new SettlementHold(replica, node.loop());
         pins = new Pins(source, scratch, shard, node::roster);
@@ -66,9 +71,12 @@ public final class StoreConsole implements Console {
                 hold.end(words.get(1));
                 yield CompletableFuture.completedFuture(DONE);
             }
-            case "accept-loss" -> write(StoreRequest.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+            case "confirmed-index" ->
+                ask(StoreRequest.newBuilder().setTail(Tail.getDefaultInstance()))
+                        .thenApply(_ -> Long.toString(source.appliedIndex()).getBytes(UTF_8));
+            case "accept-loss" -> ask(StoreRequest.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
             case "give" ->
-                write(StoreRequest.newBuilder()
+                ask(StoreRequest.newBuilder()
                         .setGive(Trusted.parse(Move.parser(), HexFormat.of().parseHex(words.get(1)))));
             default -> offTheLoop(() -> onDisk(words.getFirst(), words.get(1), words.subList(2, words.size())));
         };
@@ -92,14 +100,15 @@ public final class StoreConsole implements Console {
         };
     }
 
-    private CompletableFuture<byte[]> write(StoreRequest.Builder request) {
+    /** Only a leader with a majority answers, and only once it has applied all that was acknowledged before. */
+    private CompletableFuture<byte[]> ask(StoreRequest.Builder request) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        var context = CallContext.of(Flow.SETTLEMENT, Deadline.after(WRITE_LIMIT, node.loop()), new Trace(0, 0));
+        var context = CallContext.of(Flow.SETTLEMENT, Deadline.after(REQUEST_LIMIT, node.loop()), new Trace(0, 0));
         hold.call(new Call(context, shard, request.build().toByteArray()), reply -> {
             if (reply instanceof Reply.Answer(byte[] body)) {
                 result.complete(body);
             } else {
-                result.completeExceptionally(new IOException("the write ended as " + reply));
+                result.completeExceptionally(new IOException("the request ended as " + reply));
             }
         });
         return result;

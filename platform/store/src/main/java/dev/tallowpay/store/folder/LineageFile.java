@@ -1,6 +1,7 @@
 package dev.tallowpay.store.folder;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.wire.Lineage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** The file in which a state says which history it holds: a CRC-32C, and then a {@link Lineage}. */
-final class LineageFile {
+public final class LineageFile {
     private static final String NAME = "lineage";
 
     private LineageFile() {}
@@ -18,6 +19,11 @@ final class LineageFile {
         ByteBuffer body = lineage.toByteString().asReadOnlyByteBuffer();
         ByteBuffer file = ByteBuffer.allocate(Integer.BYTES + body.remaining());
         Folders.replace(state.resolve(NAME), file.putInt(crc(body)).put(body).array());
+    }
+
+    /** For a checkpoint that ends at this entry, and that its own log will not follow. */
+    public static void endAt(Path checkpoint, long index) throws IOException {
+        write(checkpoint, Openings.through(read(checkpoint), index));
     }
 
     /** The state of an earlier release has none. */
@@ -30,7 +36,7 @@ final class LineageFile {
         if (bytes.remaining() < Integer.BYTES || bytes.getInt() != crc(bytes)) {
             throw new DamagedFolderException(file + " fails its checksum");
         }
-        return Lineage.parseFrom(bytes);
+        return Openings.beforeAnyFork(Lineage.parseFrom(bytes));
     }
 
     private static int crc(ByteBuffer bytes) {

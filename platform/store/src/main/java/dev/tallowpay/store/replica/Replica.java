@@ -2,6 +2,7 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Host;
 import dev.tallowpay.raft.Obstacle;
+import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
@@ -97,7 +98,8 @@ public final class Replica implements Role {
                 new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
                 log,
                 applier.progress().applied(),
-                lineage,
+                // What lies beyond the data comes again with the log, unless a restore has cut it off.
+                Openings.through(lineage, Math.max(log.last().index(), state.appliedIndex())),
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
         metrics = new ReplicaMetrics(node.metrics());

@@ -127,8 +127,9 @@ final class TestReplica implements Node {
         return onLoop(role::status);
     }
 
-    void command(String words) {
-        onLoop(() -> role.console().answer(List.of(words.split(" ", -1)))).join();
+    byte[] command(String words) {
+        return onLoop(() -> role.console().answer(List.of(words.split(" ", -1))))
+                .join();
     }
 
     boolean running() {

@@ -1,0 +1,57 @@
+package dev.tallowpay.cluster.cut;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.TokenKeyFiles;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.Sha256;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The backups that were made from a cluster's folder. They follow its token keys, so that none brings a retired one back. */
+public final class KnownBackups {
+    private static final String SUFFIX = ".path";
+
+    private KnownBackups() {}
+
+    /** Each has a note of its own, so that commands need not take turns. */
+    static void add(Cluster cluster, Path backup) throws IOException {
+        byte[] path = backup.toString().getBytes(UTF_8);
+        Folders.create(notes(cluster));
+        Folders.replace(notes(cluster).resolve(Sha256.of(path) + SUFFIX), path);
+    }
+
+    /** Gives each the token keys that the folder has now. Returns a line for each that was out of reach. */
+    public static List<String> updateKeys(Cluster cluster) throws IOException {
+        List<String> failures = new ArrayList<>();
+        for (Path note : list(notes(cluster))) {
+            Path dir = Path.of(Files.readString(note));
+            try (BackupFolder backup = BackupFolder.forAmending(dir, cluster.id())) {
+                backup.commit(backup.contents().with(TokenKeyFiles.of(cluster)));
+            } catch (IOException | InputException e) {
+                failures.add("The backup %s keeps its old token keys: %s. If it is gone for good, delete %s."
+                        .formatted(dir, e.getMessage(), note));
+            }
+        }
+        return failures;
+    }
+
+    private static List<Path> list(Path notes) throws IOException {
+        if (!Files.exists(notes)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(notes)) {
+            return files.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+        }
+    }
+
+    private static Path notes(Cluster cluster) {
+        return cluster.dir().resolve("known-backups");
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tallowpay.raft;
+
+import dev.tallowpay.raft.wire.Lineage;
+import dev.tallowpay.raft.wire.Mark;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Takes out of a {@link Lineage} the openings of terms that its history never had. A checkpoint's lineage may be ahead of
+ * its data, and a group that is restored from it goes another way from there.
+ */
+public final class Openings {
+    private Openings() {}
+
+    /** For data that ends at this entry. */
+    public static Lineage through(Lineage lineage, long index) {
+        return keep(lineage, opening -> opening.getIndex() <= index);
+    }
+
+    /**
+     * Release 0.4.0 restored the later openings too, and then added those of the way that the group took. Nothing tells
+     * the two apart, so both go.
+     */
+    public static Lineage beforeAnyFork(Lineage lineage) {
+        List<Mark> all = lineage.getOpeningsList();
+        long fork = all.stream()
+                .filter(opening -> all.stream().anyMatch(other -> rivals(opening, other)))
+                .mapToLong(Mark::getPreviousTerm)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return keep(lineage, opening -> opening.getPreviousTerm() < fork);
+    }
+
+    /** In one history a term is opened once, and followed by one other. */
+    private static boolean rivals(Mark one, Mark other) {
+        return !one.equals(other)
+                && (one.getTerm() == other.getTerm() || one.getPreviousTerm() == other.getPreviousTerm());
+    }
+
+    private static Lineage keep(Lineage lineage, Predicate<Mark> kept) {
+        return lineage.toBuilder()
+                .clearOpenings()
+                .addAllOpenings(lineage.getOpeningsList().stream().filter(kept).toList())
+                .build();
+    }
+}

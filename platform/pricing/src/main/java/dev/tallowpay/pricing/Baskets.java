@@ -53,7 +53,8 @@ final class Baskets {
                 case Lookup.Prices prices -> priced(prices);
                 case Lookup.Unknown unknown ->
                     exchange.answer(Response.newBuilder().setRejection(unknown.rejection()));
-                case Lookup.Failed failed -> exchange.refuse(failed.cause());
+                case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
+                case Lookup.Failed _ -> exchange.answer(Response.newBuilder().setRejection(Lookup.Failed.ELSEWHERE));
             }
         }
 
@@ -85,7 +86,8 @@ final class Baskets {
             switch (lookup) {
                 case Lookup.Prices prices -> priced(prices);
                 case Lookup.Unknown unknown -> forward(exchange.call().context(), withRejection(unknown.rejection()));
-                case Lookup.Failed failed -> exchange.refuse(failed.cause());
+                case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
+                case Lookup.Failed _ -> forward(exchange.call().context(), withRejection(Lookup.Failed.ELSEWHERE));
             }
         }
 

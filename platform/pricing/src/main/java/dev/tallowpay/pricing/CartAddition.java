@@ -29,7 +29,8 @@ record CartAddition(Exchange exchange, BasketView line) implements Consumer<Look
         switch (lookup) {
             case Lookup.Prices _ -> exchange.decide(added, transaction());
             case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));
-            case Lookup.Failed failed -> exchange.refuse(failed.cause());
+            case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
+            case Lookup.Failed _ -> exchange.write(added, Branches.reject(Lookup.Failed.ELSEWHERE));
         }
     }
 

@@ -138,7 +138,7 @@ final class Catalog {
 
     private void lookElsewhere(int slot, int askedShard, int waits, IntConsumer again, Consumer<Lookup> done) {
         if (!routing.tryAgain(slot, askedShard, waits, again)) {
-            done.accept(new Lookup.Failed(Cause.UNFAIR));
+            done.accept(new Lookup.Failed(askedShard, Cause.UNFAIR));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tallowpay.pricing;
 
+import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
@@ -41,5 +42,18 @@ sealed interface Lookup {
         }
     }
 
-    record Failed(Cause cause) implements Lookup {}
+    /** The merchant's shard gave no prices. */
+    record Failed(int shard, Cause cause) implements Lookup {
+        static final Rejection ELSEWHERE = Rejection.newBuilder()
+                .setReason(Rejection.Reason.PRICES_UNAVAILABLE)
+                .build();
+
+        /**
+         * If not, the caller's own shard may be well and have an answer under its key. A refusal would also tell the
+         * gateway that the way to that shard is closed.
+         */
+        boolean onCallersShard(Exchange exchange) {
+            return shard == exchange.call().shard();
+        }
+    }
 }

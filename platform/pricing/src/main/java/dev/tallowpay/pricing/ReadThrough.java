@@ -64,12 +64,12 @@ final class ReadThrough {
     /** Calls {@code notHere} in place of {@code done} if the merchant's slot is not open on this shard. */
     void read(List<String> products, int slot, Consumer<Lookup> done, Runnable notHere) {
         if (waiting.size() == MAX_WAITERS) {
-            done.accept(new Lookup.Failed(Cause.OVERLOADED));
+            done.accept(new Lookup.Failed(shard, Cause.OVERLOADED));
             return;
         }
         // Waiters hold their callers' concurrency, so a crowd of them would spread this shard's stall to others.
         if (busy && loop.nanos() - busySince > PriceFeed.SILENCE.toNanos()) {
-            done.accept(new Lookup.Failed(Cause.STALLED));
+            done.accept(new Lookup.Failed(shard, Cause.STALLED));
             return;
         }
         waiting.add(new Waiter(products, slot, done, notHere));
@@ -123,7 +123,7 @@ final class ReadThrough {
                     fetchingAll = false;
                     served.addAll(waiting);
                     waiting.clear();
-                    served.forEach(waiter -> waiter.done().accept(new Lookup.Failed(cause)));
+                    served.forEach(waiter -> waiter.done().accept(new Lookup.Failed(shard, cause)));
                     next();
                 });
     }
@@ -158,7 +158,7 @@ final class ReadThrough {
 
     private Lookup lookUp(List<String> products, Map<String, Long> found, long sentAt) {
         if (Lookup.Prices.tooOld(sentAt, loop.nanos())) {
-            return new Lookup.Failed(Cause.EXPIRED);
+            return new Lookup.Failed(shard, Cause.EXPIRED);
         }
         long[] prices = new long[products.size()];
         for (int i = 0; i < prices.length; i++) {

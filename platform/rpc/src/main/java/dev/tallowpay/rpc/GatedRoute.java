@@ -52,7 +52,7 @@ record GatedRoute(Gate gate, Service wire, boolean atEdge) implements Service {
             switch (reply) {
                 case Reply.Answer _ -> permit.answered(feedback.queuedNanos() - queuedBefore);
                 case Reply.Refused(Cause cause)
-                when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET -> permit.shed();
+                when cause == Cause.OVERLOADED || cause == Cause.RETRY_BUDGET || cause == Cause.UNFAIR -> permit.shed();
                 case Reply.Refused(Cause cause) when atEdge && cause == Cause.UNAVAILABLE -> permit.foundNobody();
                 default -> permit.failed();
             }

@@ -2,6 +2,8 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.StoreRequest;
@@ -29,7 +31,7 @@ class CatalogTest extends Shop {
         world.ask(Calls.setPrice(merchant, "p", "tea", 120));
         world.shardOf(merchant).freeze();
 
-        assertThat(world.attempt(0, buyTea("k", 1, 120))).isInstanceOf(Reply.Refused.class);
+        assertNoPrices(buyTea("k", 1, 120));
         world.shardOf(merchant).thaw();
         assertThat(world.ask(buyTea("k", 1, 120)).hasReceipt()).isTrue();
     }
@@ -47,7 +49,7 @@ class CatalogTest extends Shop {
         assertThat(world.ask(buyTea("k", 1, 100)).hasReceipt()).isTrue();
 
         world.time.pass(Duration.ofSeconds(10));
-        assertThat(world.attempt(0, Calls.quote(merchant, "tea", 1))).isInstanceOf(Reply.Refused.class);
+        assertNoPrices(Calls.quote(merchant, "tea", 1).setCaller(shopper));
     }
 
     @Test
@@ -104,7 +106,15 @@ class CatalogTest extends Shop {
         world.send(0, Calls.quote(merchant, "tea", 1), World.BUDGET, _ -> {});
         world.time.pass(Duration.ofMillis(250));
 
-        assertThat(world.attempt(0, buyTea("k", 1, 100))).isEqualTo(new Reply.Refused(Cause.STALLED));
+        long before = world.time.elapsedMillis();
+        assertNoPrices(buyTea("k", 1, 100));
+        assertThat(world.time.elapsedMillis() - before).isLessThan(50);
+        Request.Builder onSameShard = buyTea("k", 1, 100).setCaller(world.subjectOn(1, "shopper:s"));
+        assertThat(world.attempt(0, onSameShard)).isEqualTo(new Reply.Refused(Cause.STALLED));
+    }
+
+    private void assertNoPrices(Request.Builder request) {
+        assertThat(world.ask(request).getRejection().getReason()).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
     }
 
     @Test

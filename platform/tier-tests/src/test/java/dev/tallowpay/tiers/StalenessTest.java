@@ -2,6 +2,7 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.pricing.PricingSettings;
 import dev.tallowpay.rpc.Reply;
@@ -102,7 +103,8 @@ class StalenessTest {
             }
             long sentAt = world.time.elapsedMillis();
             world.send(world.random.nextInt(3), Calls.quote(merchant, sku, 1), World.BUDGET, reply -> {
-                if (reply instanceof Reply.Answer) {
+                if (reply instanceof Reply.Answer
+                        && World.answer(reply).getRejection().getReason() != Rejection.Reason.PRICES_UNAVAILABLE) {
                     long price = World.answer(reply).getQuote().getTotal();
                     assertThat(price).isPositive();
                     quotes++;

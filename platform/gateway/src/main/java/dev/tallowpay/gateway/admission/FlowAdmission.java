@@ -238,11 +238,15 @@ final class FlowAdmission implements Backlog.Outlet {
     private void answered(Job job, Reply.Answer answer, long latencyNanos) {
         traffic.pacer().answered(latencyNanos);
         if (job.visit() == Visit.FIRST) {
-            traffic.observeAnswer(Replays.is(answer));
+            traffic.observeAnswer(Responses.replayed(answer));
         }
         backlog.pathOpen(job.head().shard());
-        reception.answered(job.head(), job.visit(), traffic);
-        job.done().accept(new Verdict(answer, 0, null));
+        if (Responses.postponed(answer)) {
+            job.done().accept(new Verdict(answer, reception.seeOff(job.head(), job.visit(), traffic)));
+        } else {
+            reception.answered(job.head(), job.visit(), traffic);
+            job.done().accept(new Verdict(answer, 0, null));
+        }
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How an attempt ended.
  *
- * @param retryAfterNanos when to come back; meaningful unless the reply is an answer
+ * @param retryAfterNanos when to come back; 0 for an answer that asks for no retry
  * @param ticket present if that return is booked
  */
 public record Verdict(

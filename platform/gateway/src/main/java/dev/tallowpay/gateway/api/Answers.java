@@ -52,7 +52,7 @@ final class Answers {
 
     Outbound to(Verdict verdict, String caller, boolean write) {
         return switch (verdict.reply()) {
-            case Reply.Answer answer -> answered(answer, caller, write);
+            case Reply.Answer answer -> answered(answer, verdict, caller, write);
             case Reply.Refused refused ->
                 hinted(refused(problemOf(refused.cause()), write), verdict.retryAfterNanos(), verdict.ticket());
             case Reply.Unknown unknown ->
@@ -73,11 +73,11 @@ final class Answers {
         return hinted(refused(problem, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
     }
 
-    private Outbound answered(Reply.Answer answer, String caller, boolean write) {
+    private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, boolean write) {
         try {
             Response response = answer.as(Response.parser());
             if (response.hasRejection()) {
-                return rejected(response.getRejection()).with(Header.OUTCOME, write ? REFUSED : null);
+                return rejected(response.getRejection(), verdict).with(Header.OUTCOME, write ? REFUSED : null);
             }
             Outbound settled = response.hasDecline()
                     ? declined(response).with(Header.OUTCOME, NOT_APPLIED)
@@ -113,7 +113,7 @@ final class Answers {
         });
     }
 
-    private Outbound rejected(Rejection rejection) {
+    private Outbound rejected(Rejection rejection, Verdict verdict) {
         return switch (rejection.getReason()) {
             case KEY_REUSED ->
                 problem(Problem.KEY_REUSED, "this key belongs to a request that asked for something else", _ -> {});
@@ -127,8 +127,14 @@ final class Answers {
             case UNKNOWN_ORDER -> problem(Problem.UNKNOWN_ORDER, "this merchant has no order with that id", _ -> {});
             case UNKNOWN_CURSOR ->
                 problem(Problem.INVALID_FIELD, "after lies beyond the end of this caller's history", _ -> {});
-            case ORDER_NOT_SETTLED -> hinted(refused(Problem.ORDER_NOT_SETTLED, true), SETTLEMENT_NANOS, null);
+            case ORDER_NOT_SETTLED ->
+                hinted(
+                        refused(Problem.ORDER_NOT_SETTLED, true),
+                        Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
+                        null);
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, true), OPERATOR_NANOS, null);
+            case PRICES_UNAVAILABLE ->
+                hinted(refused(Problem.UNAVAILABLE, true), verdict.retryAfterNanos(), verdict.ticket());
             case REASON_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("unknown rejection");
         };
     }

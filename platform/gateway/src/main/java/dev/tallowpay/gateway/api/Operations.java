@@ -160,8 +160,9 @@ final class Operations {
         String text = target.segment(0);
         if (text.startsWith(" ") || text.endsWith(" ")) {
             // Either guess could tell a caller who has paid that its key was never used.
-            throw Problem.INVALID_FIELD.because("a key has spaces around it: leave them out if it was sent bare, or put"
-                    + " it in double quotes if they are part of it");
+            throw Problem.INVALID_FIELD.because(
+                    "a key has spaces around it: first look it up in double quotes, spaces and"
+                            + " all; if that is open and the key was sent bare, leave the spaces out");
         }
         String key = Keys.parse(new AsciiString(text.getBytes(UTF_8), false));
         if (key == null) {

@@ -83,6 +83,13 @@ public final class Inbound {
         return true;
     }
 
+    /** For a decoder that hands values on without their white space. */
+    void keySentAs(@Nullable AsciiString padded) {
+        if (padded != null && Syntax.withoutPadding(padded).equals(header(Header.IDEMPOTENCY_KEY))) {
+            paddedKey = padded;
+        }
+    }
+
     public void addContent(ByteBuf content) {
         int length = bodyLength + content.readableBytes();
         if (length > HttpLimits.BODY_BYTES) {
@@ -157,7 +164,7 @@ public final class Inbound {
         return headers[header.ordinal()];
     }
 
-    /** The {@code Idempotency-Key} as it was sent, if it came with white space around it. Only HTTP/2 delivers that. */
+    /** The {@code Idempotency-Key} as it was sent, if it came with white space around it. */
     public @Nullable AsciiString paddedKey() {
         return paddedKey;
     }

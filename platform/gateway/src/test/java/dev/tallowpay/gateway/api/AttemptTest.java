@@ -134,6 +134,22 @@ class AttemptTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'k '", "' k'", "'  k  '"})
+    void aPaddedKeyIsLookedUpOverHttp1Too(String padded) throws Exception {
+        try (Wire wire = Protocol.HTTP_1.over(gateway.socket())) {
+            wire.send(Call.checkout(padded));
+            HeldEdge.Held lookUp = edge.next();
+            assertThat(lookUp.attempt().request().getKey()).isEqualTo(padded);
+            lookUp.answer(gateway, TestGateway.answer(Response.newBuilder().setKeyState(KeyState.KEY_STATE_APPLIED)));
+            edge.next().apply(gateway);
+            assertThat(wire.read().json().path("order_id").asText()).isEqualTo(padded);
+
+            wire.send(Call.checkout("k"));
+            assertThat(edge.next().attempt().request().hasCheckout()).isTrue();
+        }
+    }
+
     @Test
     void aWriteIsRefusedIfItsPaddedKeyCannotBeLookedUp() throws Exception {
         Answer answer = answerTo(Call.checkout("k "), new Verdict(new Reply.Unknown(Cause.STALLED), 0, null));

@@ -18,6 +18,7 @@ public final class Errand {
     private final @Nullable Deadline deadline;
     private final boolean retry;
     private final boolean probe;
+    private volatile boolean marking = true;
     private long queuedBelowNanos;
     private double retryShare = 1;
 
@@ -71,8 +72,17 @@ public final class Errand {
         return () -> CURRENT.set(outer);
     }
 
+    /** Whether calls below are marked as retries. */
+    boolean repeats() {
+        return marking && retry;
+    }
+
     boolean probe() {
-        return probe;
+        return marking && probe;
+    }
+
+    void endMarks() {
+        marking = false;
     }
 
     /** Calls below may overlap, so their waits do not add up; the longest is the bottleneck's. */

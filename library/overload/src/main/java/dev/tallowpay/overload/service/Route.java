@@ -43,7 +43,7 @@ public final class Route {
         }
         Admission admission = gate.enter(Claim.ANONYMOUS, errand != null && errand.probe());
         if (admission instanceof Gate.Permit permit) {
-            counts.admitted(errand != null && errand.retry());
+            counts.admitted(errand != null && errand.repeats());
             return new Trip(errand, permit);
         }
         Trouble trouble = Trouble.of(admission);
@@ -68,7 +68,7 @@ public final class Route {
         /** Sets the {@link Fields} of the request. The deadline is left to the protocol. */
         public void mark(BiConsumer<String, String> fields) {
             if (errand != null) {
-                fields.accept(Fields.ATTEMPT, errand.retry() ? "2" : "1");
+                fields.accept(Fields.ATTEMPT, errand.repeats() ? "2" : "1");
             }
             if (permit.probe() || (errand != null && errand.probe())) {
                 fields.accept(Fields.PROBE, "1");

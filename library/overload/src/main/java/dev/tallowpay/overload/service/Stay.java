@@ -62,6 +62,11 @@ public sealed interface Stay {
             permit.shed();
         }
 
+        /** A stream has got further than an earlier attempt can have: its calls below are no longer retries or probes. */
+        public void endMarks() {
+            errand.endMarks();
+        }
+
         /** The caller left, or the time ran out, while the handler was still at work. */
         public void abandoned() {
             permit.failed();

@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A guarded call got no answer. Let it leave the handler, wrapped or not, and the handler's own caller is
  * refused in turn. Do not retry: the edge arranges that.
+ *
+ * <p>The failure that led to it is {@linkplain #getSuppressed suppressed}, and its cause only names the trouble. Spring
+ * and other frameworks look along the causes for an {@code EOFException}, or at the last one for words like "broken
+ * pipe". They take that to mean that their own caller has gone, and swallow the exception.
  */
 public final class UnansweredException extends IOException {
     private static final long serialVersionUID = 1;
@@ -15,9 +19,12 @@ public final class UnansweredException extends IOException {
 
     private final Trouble trouble;
 
-    public UnansweredException(Trouble trouble, String message, @Nullable Throwable cause) {
-        super(message, cause);
+    public UnansweredException(Trouble trouble, String message, @Nullable Throwable failure) {
+        super(message, new Root(trouble));
         this.trouble = trouble;
+        if (failure != null) {
+            addSuppressed(failure);
+        }
     }
 
     public Trouble trouble() {
@@ -39,5 +46,13 @@ public final class UnansweredException extends IOException {
     @Override
     public synchronized Throwable fillInStackTrace() {
         return this;
+    }
+
+    private static final class Root extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Root(Trouble trouble) {
+            super(trouble.name(), null, false, false);
+        }
     }
 }

@@ -1,9 +1,7 @@
 package dev.tallowpay.adapters.grpc;
 
-import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
-import io.grpc.Context;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.ServerBuilder;
 
@@ -18,9 +16,6 @@ import io.grpc.ServerBuilder;
  * <p>Each method is guarded apart from the others. A stream is judged as it opens, and takes no part in the limit.
  */
 public final class GrpcGuard {
-    /** Follows a handler wherever it takes its gRPC context. */
-    static final Context.Key<Errand> ERRAND = Context.key("errand");
-
     private GrpcGuard() {}
 
     /** Refuses calls that are late, stale, over the limit or over the retry budget, before their handlers start. */

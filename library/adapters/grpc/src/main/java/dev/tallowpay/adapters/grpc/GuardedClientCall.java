@@ -1,6 +1,7 @@
 package dev.tallowpay.adapters.grpc;
 
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
@@ -70,6 +71,11 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
         public void onClose(Status status, Metadata trailers) {
             tracer.end(status, trailers); // A call can fail before it has a stream to trace.
             Trouble trouble = Wire.trouble(status, trailers);
+            if (trouble != null && (errand != null || Wire.DO_NOT_RETRY.equals(Wire.get(trailers, Wire.PUSHBACK_MS)))) {
+                // That was a guard's word to this service. If the handler passes these on, any pushback is its own.
+                Wire.set(trailers, Wire.PUSHBACK_MS, null);
+                Wire.set(trailers, Fields.RETRY_TICKET, null);
+            }
             Status told = trouble == null
                     ? status
                     : status.withCause(
@@ -82,7 +88,7 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
             if (errand == null) {
                 callback.run();
             } else {
-                errand.run(callback);
+                ErrandScope.runOn(errand, callback);
             }
         }
     }

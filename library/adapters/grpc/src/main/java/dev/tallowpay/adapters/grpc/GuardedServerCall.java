@@ -2,13 +2,11 @@ package dev.tallowpay.adapters.grpc;
 
 import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.service.Door;
-import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
-import io.grpc.Context;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -16,6 +14,8 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,41 +23,56 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call at a {@link Door}. It is judged the moment before its handler starts: when its one message is complete,
- * or as it opens if the client sends a stream.
+ * or as it opens if the client sends a stream. The one message is held back until then, since some handlers, such as
+ * grpc-kotlin's, start as soon as they have it.
  */
 final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardingServerCall<Q, A> {
-    /** A negative pushback forbids a retry. */
-    private static final String DO_NOT_RETRY = "-1";
+    /** A client that retries a stream sends its earlier messages again at once. Those that come after this are new. */
+    private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Door door;
     private final Request request;
     private final QueueTimer timer;
+    private final ErrandScope scope;
     private final long startedAt = System.nanoTime();
     private volatile Stay.@Nullable Admitted stay;
     private volatile boolean closed;
+    private volatile boolean turnedAway;
 
     GuardedServerCall(ServerCall<Q, A> call, Door door, Request request, QueueTimer timer) {
         super(call);
         this.door = door;
         this.request = request;
         this.timer = timer;
+        this.scope = new ErrandScope(request);
     }
 
     Listener<Q> start(ServerCallHandler<Q, A> next, Metadata headers) {
-        if (getMethodDescriptor().getType().clientSendsOneMessage()) {
-            return listen(next.startCall(this, headers));
-        }
         AtomicReference<Listener<Q>> listener = new AtomicReference<>(listen(new Listener<>() {}));
-        if (enter()) {
-            onErrand(() -> listener.set(listen(next.startCall(this, headers))));
+        Runnable startCall = () -> listener.set(listen(next.startCall(this, headers)));
+        if (getMethodDescriptor().getType().clientSendsOneMessage()) {
+            scope.context().run(startCall);
+        } else if (enter()) {
+            onErrand(startCall);
         }
         return Objects.requireNonNull(listener.get());
     }
 
     private Listener<Q> listen(Listener<Q> handler) {
         return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(handler) {
+            // No more than the handler has asked for.
+            private final List<Q> held = new ArrayList<>(1);
+
             @Override
             public void onMessage(Q message) {
+                Stay.Admitted admitted = stay;
+                if (admitted == null) {
+                    held.add(message);
+                    return;
+                }
+                if (System.nanoTime() - startedAt > REPLAY_NANOS) {
+                    admitted.endMarks();
+                }
                 onErrand(() -> super.onMessage(message));
             }
 
@@ -69,17 +84,40 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
             @Override
             public void onHalfClose() {
                 if (stay != null || (!closed && !isCancelled() && enter())) {
-                    onErrand(super::onHalfClose);
+                    onErrand(() -> {
+                        held.forEach(handler::onMessage);
+                        super.onHalfClose();
+                    });
+                }
+                held.clear();
+            }
+
+            @Override
+            public void onComplete() {
+                if (turnedAway) {
+                    super.onCancel(); // Or the handler would wait for its message for ever.
+                } else {
+                    super.onComplete();
                 }
             }
         };
+    }
+
+    /** gRPC never retries a call that has had a reply, so no earlier attempt came this far. */
+    @Override
+    public void sendMessage(A message) {
+        Stay.Admitted admitted = stay;
+        if (admitted != null && !getMethodDescriptor().getType().serverSendsOneMessage()) {
+            admitted.endMarks();
+        }
+        super.sendMessage(message);
     }
 
     @Override
     public void close(Status status, Metadata trailers) {
         closed = true;
         Stay.Admitted admitted = stay;
-        Trouble trouble = Wire.trouble(status, trailers);
+        Trouble trouble = Wire.get(trailers, Wire.PUSHBACK_MS) == null ? Wire.trouble(status, trailers) : null;
         if (admitted == null || isCancelled()) {
             super.close(status, trailers);
         } else if (trouble == null) {
@@ -87,10 +125,6 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
                 admitted.leaveTheLimit();
             }
             admitted.answered();
-            if (Wire.get(trailers, Fields.RETRY_SHARE) != null && Wire.get(trailers, Fields.QUEUED_US) == null) {
-                // The handler has made an answer of a refusal from below, whose pushback was meant for this service.
-                Wire.set(trailers, Wire.PUSHBACK_MS, null);
-            }
             Wire.set(trailers, Fields.QUEUED_US, admitted.queuedMicros());
             Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
             super.close(status, trailers);
@@ -104,9 +138,11 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         Stay decision = door.enter(request, timer.queuedNanos(startedAt));
         if (decision instanceof Stay.Refused refused) {
             closed = true;
+            turnedAway = true;
             Status status = Wire.status(refused.trouble()).withDescription("refused before the handler started");
             refuse(status, refused.hint(), new Metadata());
         } else if (decision instanceof Stay.Admitted admitted) {
+            scope.begin(admitted.errand());
             stay = admitted;
             timer.whenClosed(admitted::abandoned);
             if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
@@ -122,9 +158,8 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
             callback.run();
             return;
         }
-        Errand errand = admitted.errand();
         try {
-            Context.current().withValue(GrpcGuard.ERRAND, errand).run(() -> errand.run(callback));
+            scope.context().run(() -> ErrandScope.runOn(admitted.errand(), callback));
         } catch (RuntimeException thrown) {
             // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
             Trouble trouble = UnansweredException.troubleBehind(thrown);
@@ -132,7 +167,10 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
                 admitted.answered();
                 throw thrown;
             }
-            close(Wire.status(trouble).withDescription("a dependency gave no answer"), new Metadata());
+            Metadata trailers = new Metadata();
+            Metadata its = Status.trailersFromThrowable(thrown);
+            Wire.set(trailers, Wire.PUSHBACK_MS, its == null ? null : Wire.get(its, Wire.PUSHBACK_MS));
+            close(Wire.status(trouble).withDescription("a dependency gave no answer"), trailers);
         } catch (Error bug) {
             admitted.answered();
             throw bug;
@@ -141,7 +179,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
 
     private void refuse(Status status, Hint hint, Metadata trailers) {
         String wait = Long.toString(TimeUnit.NANOSECONDS.toMillis(hint.retryAfterNanos()));
-        Wire.set(trailers, Wire.PUSHBACK_MS, hint.ticket() == null ? DO_NOT_RETRY : wait);
+        Wire.set(trailers, Wire.PUSHBACK_MS, hint.ticket() == null ? Wire.DO_NOT_RETRY : wait);
         Wire.set(trailers, Fields.RETRY_TICKET, hint.ticket());
         Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
         super.close(status, trailers);

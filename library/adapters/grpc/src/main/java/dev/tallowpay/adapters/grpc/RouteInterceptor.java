@@ -31,7 +31,7 @@ final class RouteInterceptor implements ClientInterceptor {
         Route route = routes.computeIfAbsent(
                 method.getFullMethodName(),
                 name -> new Route(next.authority() + "/" + name, WakefulClock.SHARED, meters));
-        Errand errand = currentErrand();
+        Errand errand = ErrandScope.current();
         var tracer = new TripTracer();
         return new GuardedClientCall<>(
                 next.newCall(method, bounded(options, errand).withStreamTracerFactory(tracer)),
@@ -39,12 +39,6 @@ final class RouteInterceptor implements ClientInterceptor {
                 errand,
                 tracer,
                 method.getType() != MethodDescriptor.MethodType.UNARY);
-    }
-
-    /** Work that has left its gRPC context, as {@code Context.fork} does, keeps the marks and the deadline. */
-    private static @Nullable Errand currentErrand() {
-        Errand inContext = GrpcGuard.ERRAND.get();
-        return inContext != null ? inContext : Errand.current();
     }
 
     private static CallOptions bounded(CallOptions options, @Nullable Errand errand) {

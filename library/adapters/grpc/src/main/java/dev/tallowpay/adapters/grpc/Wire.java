@@ -14,6 +14,9 @@ final class Wire {
     static final String PREVIOUS_ATTEMPTS = "grpc-previous-rpc-attempts";
     static final String PUSHBACK_MS = "grpc-retry-pushback-ms";
 
+    /** A negative pushback forbids a retry. */
+    static final String DO_NOT_RETRY = "-1";
+
     /** Only constants are ever looked up. */
     private static final Map<String, Metadata.Key<String>> KEYS = new ConcurrentHashMap<>();
 

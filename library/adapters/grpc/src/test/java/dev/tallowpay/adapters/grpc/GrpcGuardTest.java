@@ -11,12 +11,18 @@ import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.stub.ClientCalls;
@@ -36,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +51,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -258,6 +266,124 @@ class GrpcGuardTest {
                 .isEqualTo("yes");
     }
 
+    @Test
+    void aHandlersPushbackOnTheTrailersOfARefusalFromBelowStands() throws IOException {
+        Channel below = open(GrpcGuard.channel(InProcessChannelBuilder.forName(
+                serve(Position.INNER, (question, reply) -> reply.onError(Status.UNAVAILABLE.asRuntimeException())))));
+        for (String way : List.of("passed on", "under another code", "thrown")) {
+            var trailers = new AtomicReference<Metadata>();
+            String edge = serve(Position.EDGE, (question, reply) -> {
+                handled.incrementAndGet();
+                try {
+                    answer(reply, ask(below));
+                } catch (StatusRuntimeException refusal) {
+                    Wire.set(Objects.requireNonNull(refusal.getTrailers()), Wire.PUSHBACK_MS, "-1");
+                    switch (way) {
+                        case "passed on" -> reply.onError(refusal);
+                        case "thrown" -> throw refusal;
+                        default -> reply.onError(Status.ABORTED.asRuntimeException(refusal.getTrailers()));
+                    }
+                }
+            });
+            Channel device = open(retrying(edge)
+                    .intercept(MetadataUtils.newCaptureMetadataInterceptor(new AtomicReference<>(), trailers)));
+
+            assertThatThrownBy(() -> ask(device)).isInstanceOf(StatusRuntimeException.class);
+            assertThat(handled.getAndSet(0)).as(way).isEqualTo(1);
+            assertThat(Wire.get(Objects.requireNonNull(trailers.get()), Wire.PUSHBACK_MS))
+                    .as(way)
+                    .isEqualTo("-1");
+        }
+    }
+
+    @Test
+    void workThatAHandlerDetachesHasNoneOfItsDeadline() throws IOException {
+        Channel below = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(
+                Position.INNER,
+                (question, reply) -> answer(reply, Context.current().getDeadline() == null ? "free" : "bound")))));
+        // As one that authenticates does, it puts the handler back in the context that the call started in.
+        var keepingContext = new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                return Contexts.interceptCall(Context.current(), call, headers, next);
+            }
+        };
+        String edge = serve(
+                builder -> GrpcGuard.server(builder.intercept(keepingContext), Position.EDGE), (question, reply) -> {
+                    var seen = new CopyOnWriteArrayList<String>();
+                    Runnable call = () -> seen.add(ClientCalls.blockingUnaryCall(below, ASK, CallOptions.DEFAULT, "?"));
+                    call.run();
+                    CompletableFuture.runAsync(Context.current().wrap(call)).join();
+                    CompletableFuture.runAsync(Errand.carry(call)).join();
+                    Context.current().fork().run(call);
+                    CompletableFuture.runAsync(Context.current().fork().wrap(call))
+                            .join();
+                    Context.ROOT.run(call);
+                    answer(reply, String.join(" ", seen));
+                });
+        String expected = "bound bound bound free free free";
+
+        assertThat(ask(open(InProcessChannelBuilder.forName(edge)))).isEqualTo(expected);
+        assertThat(ClientCalls.blockingUnaryCall(
+                        sending(edge, Fields.DEADLINE_MS, "30000"), ASK, CallOptions.DEFAULT, "?"))
+                .isEqualTo(expected);
+    }
+
+    /** grpc-kotlin's handlers are of this kind. */
+    @Test
+    void aHandlerThatStartsOnItsMessageNeverGetsThatOfARefusedCall() throws Exception {
+        var end = new CompletableFuture<String>();
+        String name = InProcessServerBuilder.generateName();
+        Server server = GrpcGuard.server(InProcessServerBuilder.forName(name), Position.INNER)
+                .addService(ServerServiceDefinition.builder("test")
+                        .addMethod(ASK, (call, headers) -> {
+                            call.request(1);
+                            return new ServerCall.Listener<String>() {
+                                @Override
+                                public void onMessage(String message) {
+                                    end.complete("ran");
+                                }
+
+                                @Override
+                                public void onCancel() {
+                                    end.complete("cancelled");
+                                }
+                            };
+                        })
+                        .build())
+                .build()
+                .start();
+        cleanUp.add(server::shutdownNow);
+
+        assertThatThrownBy(() -> ask(sending(name, Fields.DEADLINE_MS, "0")))
+                .hasMessageEndingWith("refused before the handler started");
+        assertThat(end.get()).isEqualTo("cancelled");
+    }
+
+    @Test
+    void aStreamThatOpenedOnARetryMarksNothingAfterItsFirstReply() throws Exception {
+        String last = serve(Position.INNER, (question, reply) -> {
+            if (handled.get() == 0) {
+                fail(question, reply);
+            } else {
+                answer(
+                        reply,
+                        "retry " + Objects.requireNonNull(Errand.current()).retry());
+            }
+        });
+        Channel below = open(GrpcGuard.channel(InProcessChannelBuilder.forName(last)));
+        Channel edge = open(retrying(serve(Position.EDGE, (question, reply) -> reply.onNext(ask(below)))));
+        var replies = new LinkedBlockingQueue<String>();
+        StreamObserver<String> stream = ClientCalls.asyncBidiStreamingCall(
+                edge.newCall(TALK, CallOptions.DEFAULT), eachMessage((message, unused) -> replies.add(message), null));
+
+        stream.onNext("?");
+        assertThat(replies.take()).isEqualTo("retry true");
+        stream.onNext("?");
+        assertThat(replies.take()).isEqualTo("retry false");
+    }
+
     /** The in-process transport has no limit on messages. The status is that of the others for one that is too large. */
     @Test
     void anExhaustedResourceThatNoGuardReportedIsNotRetried() throws IOException {
@@ -340,6 +466,13 @@ class GrpcGuardTest {
                 .enableRetry();
     }
 
+    private Channel sending(String server, String header, String value) {
+        var headers = new Metadata();
+        Wire.set(headers, header, value);
+        return open(
+                InProcessChannelBuilder.forName(server).intercept(MetadataUtils.newAttachHeadersInterceptor(headers)));
+    }
+
     private Channel open(InProcessChannelBuilder builder) {
         ManagedChannel channel = builder.build();
         cleanUp.add(channel::shutdownNow);
@@ -367,7 +500,7 @@ class GrpcGuardTest {
     }
 
     private static StreamObserver<String> eachMessage(
-            ServerCalls.UnaryMethod<String, String> handler, StreamObserver<String> reply) {
+            ServerCalls.UnaryMethod<String, String> handler, @Nullable StreamObserver<String> reply) {
         return new StreamObserver<>() {
             @Override
             public void onNext(String message) {

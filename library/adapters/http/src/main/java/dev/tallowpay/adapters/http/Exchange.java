@@ -25,6 +25,7 @@ final class Exchange implements AutoCloseable {
     private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(1);
 
     private final @Nullable Errand errand = Errand.current();
+    private final long startedAt = System.nanoTime();
     private final HttpRequest original;
     private final Route.Trip trip;
     private volatile @Nullable TimedBody<?> body;
@@ -38,22 +39,22 @@ final class Exchange implements AutoCloseable {
     HttpRequest request() {
         HttpRequest.Builder marked = HttpRequest.newBuilder(original, (name, value) -> true);
         trip.mark(marked::setHeader);
-        Stream.concat(original.timeout().stream(), timeLeft().stream())
-                .min(Duration::compareTo)
+        Optional.ofNullable(timeLeft())
                 .map(timeout -> timeout.compareTo(SHORTEST_TIMEOUT) < 0 ? SHORTEST_TIMEOUT : timeout)
                 .ifPresent(timeout ->
                         marked.timeout(timeout).setHeader(Fields.DEADLINE_MS, Long.toString(timeout.toMillis())));
         return marked.build();
     }
 
-    /** Bounds the body by the errand's deadline. Discards that of a response that will be thrown, since nobody could close it. */
+    /** Bounds the body by the deadline. Discards that of a response that will be thrown, since nobody could close it. */
     <T> BodyHandler<T> reading(BodyHandler<T> handler) {
         return head -> {
             var timed = new TimedBody<T>(
                     refusal(head.statusCode(), head.headers()) == null
                             ? handler.apply(head)
                             : BodySubscribers.replacing(null),
-                    timeLeft().orElse(null));
+                    timeLeft(),
+                    this::blamePeer);
             body = timed;
             return timed;
         };
@@ -78,8 +79,18 @@ final class Exchange implements AutoCloseable {
             trip.leaveTheLimit();
             return failure;
         }
-        boolean late = failure instanceof HttpTimeoutException
-                || timeLeft().filter(Duration::isZero).isPresent();
+        return blamePeer(failure);
+    }
+
+    UnansweredException expired() {
+        return blamePeer(new HttpTimeoutException("the deadline passed"));
+    }
+
+    private UnansweredException blamePeer(IOException failure) {
+        if (failure instanceof UnansweredException explained) {
+            return explained;
+        }
+        boolean late = failure instanceof HttpTimeoutException || Duration.ZERO.equals(timeLeft());
         Trouble trouble = late ? Trouble.EXPIRED : Trouble.UNAVAILABLE;
         return new UnansweredException(trouble, host() + " gave no answer: " + failure, failure);
     }
@@ -89,8 +100,12 @@ final class Exchange implements AutoCloseable {
         var result = new CompletableFuture<HttpResponse<T>>();
         Executor onErrand = errand == null ? Runnable::run : errand::run;
         sent.whenComplete((response, thrown) -> onErrand.execute(() -> settle(result, response, thrown)));
+        // The JDK starts a request's own timeout afresh for each redirect and resend.
+        var alarm = new Alarm();
+        alarm.set(timeLeft(), () -> onErrand.execute(() -> fail(result, expired())));
         result.whenComplete((response, thrown) -> {
-            if (result.isCancelled()) {
+            alarm.stop();
+            if (thrown != null && !sent.isDone()) {
                 sent.cancel(true);
             }
         });
@@ -106,9 +121,7 @@ final class Exchange implements AutoCloseable {
             CompletableFuture<HttpResponse<T>> result, HttpResponse<T> response, @Nullable Throwable thrown) {
         if (thrown != null) {
             Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-            Throwable told = cause instanceof IOException failure ? explain(failure) : thrown;
-            close();
-            result.completeExceptionally(told);
+            fail(result, cause instanceof IOException failure ? explain(failure) : thrown);
             return;
         }
         try {
@@ -116,6 +129,11 @@ final class Exchange implements AutoCloseable {
         } catch (UnansweredException refusal) {
             result.completeExceptionally(refusal);
         }
+    }
+
+    private void fail(CompletableFuture<?> result, Throwable told) {
+        close();
+        result.completeExceptionally(told);
     }
 
     /** A stranger's 503 may carry something that the application wants to read. So may one that names its own time. */
@@ -126,8 +144,14 @@ final class Exchange implements AutoCloseable {
         return errand != null && guarded && !ownTime ? Trouble.ofHttpStatus(status) : null;
     }
 
-    private Optional<Duration> timeLeft() {
-        return errand == null ? Optional.empty() : errand.timeLeft();
+    /** Until the earlier of the request's own timeout and the errand's deadline; null if there is neither. */
+    @Nullable
+    Duration timeLeft() {
+        Optional<Duration> own = original.timeout().map(timeout -> timeout.minusNanos(System.nanoTime() - startedAt));
+        return Stream.concat(own.stream(), Stream.ofNullable(errand).flatMap(on -> on.timeLeft().stream()))
+                .min(Duration::compareTo)
+                .map(left -> left.isNegative() ? Duration.ZERO : left)
+                .orElse(null);
     }
 
     private String host() {

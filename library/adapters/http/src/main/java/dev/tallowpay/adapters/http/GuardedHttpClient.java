@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * HttpClient http = GuardedHttpClient.wrap(HttpClient.newHttpClient());
  * }</pre>
  *
- * <p>A call that is refused, times out or loses its connection ends with an {@link UnansweredException}, whose
- * cause is the JDK's exception if there was one. On an errand, so does a guarded peer's 429, 503 or 504. Every
- * other response is returned as it is. The errand's deadline also bounds the body, however it is read. To close the client, close the one that was wrapped. Thread-safe.
+ * <p>A call that is refused, times out or loses its connection ends with an {@link UnansweredException}, which
+ * has the JDK's exception as a suppressed one. On an errand, so does a guarded peer's 429, 503 or 504. Every
+ * other response is returned as it is. The errand's deadline, or the request's timeout if that is earlier, bounds the
+ * whole call: redirects, and the body however it is read. To close the client, close the one that was wrapped. Thread-safe.
  */
 public final class GuardedHttpClient extends ForwardingHttpClient {
     private static final String ATTEMPT_LIMIT = "jdk.httpclient.redirects.retrylimit";
@@ -81,10 +82,16 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
         var exchange = new Exchange(routeTo(request.uri()), request);
         try (exchange) {
             HttpResponse<T> response;
-            try {
+            var interruption = new Interruption(exchange.timeLeft());
+            try (interruption) {
                 response = client.send(exchange.request(), exchange.reading(body));
             } catch (IOException failure) {
                 throw exchange.explain(failure);
+            } catch (InterruptedException interrupted) {
+                if (!interruption.happened()) {
+                    throw interrupted;
+                }
+                throw exchange.expired();
             }
             return exchange.accept(response);
         }

@@ -1,38 +1,44 @@
 package dev.tallowpay.adapters.http;
 
-import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import java.io.IOException;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A response's body that fails at a deadline, also if it is read as a stream. A request's timeout ends with the
- * response's head. Signals are synchronized, because the timer's is not in the JDK's sequence.
+ * A response's body that fails with an {@link UnansweredException} at a deadline or when it breaks off, also if it is read
+ * as a stream. A request's timeout ends with the response's head. Signals are synchronized, because the timer's is not in the JDK's sequence.
  */
 final class TimedBody<T> implements BodySubscriber<T> {
     private final BodySubscriber<T> reader;
     private final @Nullable Duration timeLeft;
-    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final Function<IOException, UnansweredException> blamePeer;
+    private final Alarm alarm = new Alarm();
+    private final AtomicBoolean ended = new AtomicBoolean();
     private volatile boolean brokenOff;
     private volatile boolean readerFailed;
     private boolean finished;
 
-    TimedBody(BodySubscriber<T> reader, @Nullable Duration timeLeft) {
+    TimedBody(
+            BodySubscriber<T> reader,
+            @Nullable Duration timeLeft,
+            Function<IOException, UnansweredException> blamePeer) {
+        this.blamePeer = blamePeer;
         this.reader = reader;
         this.timeLeft = timeLeft;
     }
 
     /** Of a call that failed: whether the reader was the cause, and not the peer or the deadline. */
     boolean failedByItself() {
-        return !brokenOff && (readerFailed || ended.isDone());
+        return !brokenOff && (readerFailed || ended.get());
     }
 
     @Override
@@ -51,20 +57,20 @@ final class TimedBody<T> implements BodySubscriber<T> {
 
             @Override
             public void cancel() {
-                ended.complete(true);
+                end();
                 subscription.cancel();
             }
         });
-        if (timeLeft != null) {
-            ended.orTimeout(timeLeft.toNanos(), TimeUnit.NANOSECONDS).exceptionallyAsync(late -> expire(subscription));
-        }
+        alarm.set(timeLeft, () -> {
+            onError(new HttpTimeoutException("the body did not arrive in time"));
+            subscription.cancel();
+        });
     }
 
-    private boolean expire(Flow.Subscription subscription) {
-        String message = "the body did not arrive in time";
-        onError(new UnansweredException(Trouble.EXPIRED, message, new HttpTimeoutException(message)));
-        subscription.cancel();
-        return true;
+    /** Returns whether this is what ended it. */
+    private boolean end() {
+        alarm.stop();
+        return !ended.getAndSet(true);
     }
 
     @Override
@@ -79,8 +85,8 @@ final class TimedBody<T> implements BodySubscriber<T> {
         if (!finished) {
             finished = true;
             // A reader that gives up hears its own cancellation as an error.
-            brokenOff = (ended.complete(true) || ended.isCompletedExceptionally()) && !readerFailed;
-            reader.onError(failure);
+            brokenOff = end() && !readerFailed;
+            reader.onError(brokenOff && failure instanceof IOException cut ? blamePeer.apply(cut) : failure);
         }
     }
 
@@ -88,7 +94,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
     public synchronized void onComplete() {
         if (!finished) {
             finished = true;
-            ended.complete(true);
+            end();
             reader.onComplete();
         }
     }

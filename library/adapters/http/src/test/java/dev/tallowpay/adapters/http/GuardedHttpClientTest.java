@@ -12,6 +12,7 @@ import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
@@ -19,8 +20,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,20 @@ class GuardedHttpClientTest {
                     .isInstanceOf(UnansweredException.class);
             assertThat(peer.requests).hasValue(1);
         }
+    }
+
+    /** Spring takes either for a sign that its own caller has gone, and answers 200. */
+    @Test
+    void aPeerThatHangsUpLeavesNoEndOfFileOrBrokenPipeAmongTheCauses() throws IOException {
+        try (Peer peer = Peer.hangingUp()) {
+            Throwable thrown = catchThrowable(() -> http.send(peer.get(), BodyHandlers.discarding()));
+
+            assertThat(Stream.iterate(thrown, Objects::nonNull, Throwable::getCause))
+                    .noneMatch(EOFException.class::isInstance);
+            assertThat(thrown.getSuppressed()).hasSize(1);
+        }
+        var own = new UnansweredException(Trouble.UNAVAILABLE, "Broken pipe", new IOException("Broken pipe"));
+        assertThat(own).rootCause().hasMessage("UNAVAILABLE");
     }
 
     @Test
@@ -127,6 +145,8 @@ class GuardedHttpClientTest {
                     exchange.sendResponseHeaders(200, 2);
                     exchange.getResponseBody().write('a');
                     exchange.getResponseBody().flush();
+                    // So that a stream has been handed out by then.
+                    LockSupport.parkNanos(200_000_000);
                     throw new IOException("hanging up");
                 });
                 var whole = new Peer(exchange -> {
@@ -136,6 +156,9 @@ class GuardedHttpClientTest {
                 })) {
             assertThatThrownBy(() -> http.send(cut.get(), BodyHandlers.ofString()))
                     .isInstanceOf(UnansweredException.class);
+            Throwable streamed = catchThrowable(() ->
+                    http.send(cut.get(), BodyHandlers.ofInputStream()).body().readAllBytes());
+            assertThat(UnansweredException.troubleBehind(streamed)).isEqualTo(Trouble.UNAVAILABLE);
             assertThatThrownBy(() -> http.send(whole.get(), BodyHandlers.ofFile(folder.resolve("no/such/folder"))))
                     .isInstanceOf(IOException.class)
                     .isNotInstanceOf(UnansweredException.class);
@@ -158,7 +181,7 @@ class GuardedHttpClientTest {
         }
     }
 
-    private static Errand errand(Map<String, String> fields) {
+    static Errand errand(Map<String, String> fields) {
         var door = new Door(Position.INNER, Clock.SYSTEM);
         return ((Stay.Admitted) door.enter(Request.of(fields::get, System.nanoTime()), 0)).errand();
     }

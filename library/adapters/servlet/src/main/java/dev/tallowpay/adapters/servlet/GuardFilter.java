@@ -8,8 +8,6 @@ import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
-import dev.tallowpay.overload.service.Trouble;
-import dev.tallowpay.overload.service.UnansweredException;
 import dev.tallowpay.overload.service.WakefulClock;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
@@ -77,10 +75,10 @@ public final class GuardFilter implements Filter {
         // A filter cannot see the container's queue. So it reports none, and its callers infer it.
         Stay decision = door.enter(arrival, 0);
         if (decision instanceof Stay.Refused refused) {
-            HintingResponse.refuse(response, refused.trouble(), refused.hint());
+            HintHeaders.refuse(response, refused.trouble(), refused.hint());
         } else if (decision instanceof Stay.Admitted stay) {
-            var hinting = new HintingResponse(response, stay);
-            var guarded = new GuardedRequest(request, hinting);
+            var guarded = new GuardedRequest(request, response, stay);
+            HintingResponse hinting = guarded.response;
             request.setAttribute(ADMITTED, hinting);
             try {
                 handle(hinting, guarded, hinting, chain);
@@ -93,6 +91,7 @@ public final class GuardFilter implements Filter {
     private static void handle(
             HintingResponse hinting, HttpServletRequest request, HttpServletResponse response, FilterChain chain)
             throws IOException, ServletException {
+        hinting.mayEndUnseen(false);
         Errand.Binding binding = hinting.stay.errand().bind();
         try (binding) {
             chain.doFilter(request, response);
@@ -100,11 +99,9 @@ public final class GuardFilter implements Filter {
                 hinting.seal();
             }
         } catch (IOException | ServletException | RuntimeException thrown) {
-            Trouble trouble = UnansweredException.troubleBehind(thrown);
-            if (trouble == null || response.isCommitted()) {
+            if (response.isCommitted() || !hinting.refuseFor(thrown)) {
                 throw thrown;
             }
-            HintingResponse.refuse(response, trouble, hinting.stay.unanswered());
             if (request.isAsyncStarted()) {
                 request.getAsyncContext().complete();
             }

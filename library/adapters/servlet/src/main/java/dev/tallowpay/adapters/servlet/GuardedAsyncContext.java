@@ -17,7 +17,16 @@ record GuardedAsyncContext(AsyncContext context, HintingResponse response) imple
 
     @Override
     public void start(Runnable task) {
-        context.start(() -> response.stay.errand().run(task));
+        context.start(() -> {
+            try {
+                response.stay.errand().run(task);
+            } catch (RuntimeException thrown) {
+                if (!response.refuseFor(thrown)) {
+                    throw thrown;
+                }
+                context.complete();
+            }
+        });
     }
 
     @Override

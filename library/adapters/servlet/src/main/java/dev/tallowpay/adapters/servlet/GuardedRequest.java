@@ -1,5 +1,6 @@
 package dev.tallowpay.adapters.servlet;
 
+import dev.tallowpay.overload.service.Stay;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -7,16 +8,17 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpServletResponse;
 
 /** An admitted request. If it goes asynchronous, it holds its place until it completes, not until the filter returns. */
 final class GuardedRequest extends HttpServletRequestWrapper implements AsyncListener {
-    private final HintingResponse response;
+    final HintingResponse response;
     private volatile boolean listening;
     private volatile boolean abandoned;
 
-    GuardedRequest(HttpServletRequest request, HintingResponse response) {
+    GuardedRequest(HttpServletRequest request, HttpServletResponse response, Stay.Admitted stay) {
         super(request);
-        this.response = response;
+        this.response = new HintingResponse(this, response, stay);
     }
 
     /** The first dispatch has returned or thrown. */
@@ -60,7 +62,7 @@ final class GuardedRequest extends HttpServletRequestWrapper implements AsyncLis
 
     @Override
     public void onComplete(AsyncEvent event) {
-        response.seal(); // The application's own listeners complete through the container's context.
+        response.seal();
         if (!abandoned) {
             response.stay.answered();
         }
@@ -79,5 +81,6 @@ final class GuardedRequest extends HttpServletRequestWrapper implements AsyncLis
     private void abandon() {
         abandoned = true;
         response.stay.abandoned();
+        response.mayEndUnseen(true); // The application's own listeners complete through the container's context.
     }
 }

@@ -10,6 +10,10 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.RequestDispatcher;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -21,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +101,7 @@ class GuardFilterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/quota/before", "/quota/after", "/quota/after-body"})
+    @ValueSource(strings = {"/quota/before", "/quota/after", "/quota/after-body", "/forward/quota/after"})
     void anApplicationsOwnTimeStandsAlone(String path) {
         HttpResponse<String> response = get(path).join();
 
@@ -113,6 +118,12 @@ class GuardFilterTest {
                 "/busy/long",
                 "/busy/sized",
                 "/busy/reset",
+                "/busy/sized-last",
+                "/busy/sized-last-by-header",
+                "/busy/then-forwarded",
+                "/forward/busy/bare",
+                "/refused-in-task",
+                "/refused-as-500",
                 "/refused-once-suspended",
                 "/timeout"
             })
@@ -124,8 +135,24 @@ class GuardFilterTest {
     }
 
     @Test
-    void aStatusThatIsTakenBackLeavesNoHint() {
-        HttpResponse<String> response = get("/second-thoughts").join();
+    void aRefusalIsNotCachedAsTheAnswerWouldHaveBeen() {
+        assertThat(get("/refused-cacheable").join().headers().map())
+                .containsEntry("cache-control", List.of("no-store"))
+                .containsEntry("cdn-cache-control", List.of("no-store"))
+                .containsEntry("access-control-allow-origin", List.of("*"));
+    }
+
+    /** Jetty does so with a write of this size, and in the {@code complete} of its own context. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/unseen/page", "/unseen/timeout"})
+    void theHintIsThereWhereAContainerMaySendTheHeadUnasked(String path) {
+        assertBooked(get(path).join(), 503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/second-thoughts", "/forward/second-thoughts"})
+    void aStatusThatIsTakenBackLeavesNoHint(String path) {
+        HttpResponse<String> response = get(path).join();
 
         assertThat(response.statusCode()).isEqualTo(200);
         assertThat(response.headers().map()).doesNotContainKeys("Retry-After", "Retry-After-Ms", "Retry-Ticket");
@@ -182,10 +209,49 @@ class GuardFilterTest {
 
     private final class Application extends HttpServlet {
         @Override
-        protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+        protected void doGet(HttpServletRequest request, HttpServletResponse response)
+                throws IOException, ServletException {
+            var refusal = new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
             switch (request.getRequestURI()) {
-                case "/refused" ->
-                    throw new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
+                case "/forward/busy/bare", "/forward/quota/after", "/forward/second-thoughts" ->
+                    request.getRequestDispatcher(request.getRequestURI().substring("/forward".length()))
+                            .forward(request, response);
+                case "/busy/then-forwarded" -> {
+                    response.setStatus(503);
+                    getServletContext().getRequestDispatcher("/").forward(request, response);
+                }
+                case "/busy/bare" -> response.setStatus(503);
+                case "/busy/sized-last" -> {
+                    response.setStatus(503);
+                    response.getOutputStream().print("busy");
+                    response.setContentLength(4);
+                }
+                case "/busy/sized-last-by-header" -> {
+                    response.setStatus(503);
+                    response.getOutputStream().print("busy");
+                    response.addHeader("content-length", "4");
+                }
+                case "/refused-in-task" ->
+                    request.startAsync().start(() -> {
+                        throw refusal;
+                    });
+                case "/refused-as-500" -> {
+                    request.setAttribute(RequestDispatcher.ERROR_EXCEPTION, refusal);
+                    response.sendError(500);
+                }
+                case "/refused-cacheable" -> {
+                    response.setHeader("Cache-Control", "public, max-age=600");
+                    response.setHeader("CDN-Cache-Control", "max-age=600");
+                    response.setHeader("Access-Control-Allow-Origin", "*");
+                    throw refusal;
+                }
+                case "/unseen/page" -> {
+                    response.setBufferSize(32 * 1024);
+                    response.setStatus(503);
+                    response.getOutputStream().write(new byte[12 * 1024]);
+                    sendHeadUnseen(response);
+                }
+                case "/refused" -> throw refusal;
                 case "/bug" -> throw new IllegalStateException("a bug, thrown on purpose");
                 case "/quota/before" -> {
                     response.setIntHeader("Retry-After", 3600);
@@ -228,10 +294,11 @@ class GuardFilterTest {
                     request.startAsync().setTimeout(0);
                     throw new UnansweredException(Trouble.UNAVAILABLE, "stalled", null);
                 }
-                case "/timeout" -> {
+                case "/timeout", "/unseen/timeout" -> {
                     AsyncContext async = request.startAsync();
                     async.setTimeout(1);
-                    async.addListener(new BusyOnTimeout(response));
+                    async.addListener(
+                            new BusyOnTimeout(response, request.getRequestURI().startsWith("/unseen")));
                 }
                 case "/task" -> {
                     AsyncContext async = request.startAsync();
@@ -249,10 +316,17 @@ class GuardFilterTest {
         }
     }
 
-    private record BusyOnTimeout(HttpServletResponse response) implements AsyncListener {
+    private static void sendHeadUnseen(ServletResponse guarded) throws IOException {
+        ((ServletResponseWrapper) guarded).getResponse().flushBuffer();
+    }
+
+    private record BusyOnTimeout(HttpServletResponse response, boolean unseen) implements AsyncListener {
         @Override
-        public void onTimeout(AsyncEvent event) {
+        public void onTimeout(AsyncEvent event) throws IOException {
             response.setStatus(503);
+            if (unseen) {
+                sendHeadUnseen(response);
+            }
             event.getAsyncContext().complete();
         }
 

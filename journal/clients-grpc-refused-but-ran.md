@@ -1,0 +1,12 @@
+# The gRPC guard refused calls whose handler had run
+
+**Found.** An independent tester paused a grpc-kotlin service. Calls were told "refused before the handler started", and were charged.
+
+**Cause.** The guard judged a call at its half-close, when the stubs of grpc-java start a handler. It had already passed the message on, and grpc-kotlin starts
+on that.
+
+**Fix.** The message is held until the call is admitted. The listener of a refused call hears that it was cancelled.
+
+**Test.** `GrpcGuardTest.aHandlerThatStartsOnItsMessageNeverGetsThatOfARefusedCall`. Seen to fail on the old code.
+
+**Cost.** Interceptors inside the guard no longer see the message of a refused call.

@@ -1,0 +1,41 @@
+package dev.tallowpay.adapters.http;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Interrupts this thread at a deadline, which is the only way to end {@code HttpClient.send}. Waiting for {@code
+ * sendAsync} instead would make each call wait for a thread of the common pool.
+ */
+final class Interruption implements AutoCloseable {
+    private final Thread thread = Thread.currentThread();
+    private final Alarm alarm = new Alarm();
+    private boolean closed;
+    private boolean happened;
+
+    Interruption(@Nullable Duration timeLeft) {
+        alarm.set(timeLeft, this::interrupt);
+    }
+
+    /** An interrupt that is already pending is somebody else's, and must stay theirs. */
+    private synchronized void interrupt() {
+        if (!closed && !thread.isInterrupted()) {
+            happened = true;
+            thread.interrupt();
+        }
+    }
+
+    synchronized boolean happened() {
+        return happened;
+    }
+
+    /** Leaves no interrupt of its own behind. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        alarm.stop();
+        if (happened) {
+            Thread.interrupted();
+        }
+    }
+}

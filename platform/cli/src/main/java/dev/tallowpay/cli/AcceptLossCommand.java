@@ -18,7 +18,7 @@ final class AcceptLossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        new Groups(dir.open()).acceptLoss(group);
+        new Groups(dir.openOriginal()).acceptLoss(group);
         System.out.println("Store group " + group + " takes writes again. 'books' shows what the loss came to.");
         return ExitCode.OK;
     }

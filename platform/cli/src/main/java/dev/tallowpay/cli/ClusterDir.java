@@ -2,9 +2,12 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.Copies;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Seeding;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.rpc.Tier;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -25,9 +28,16 @@ final class ClusterDir {
         return Cluster.open(dir);
     }
 
+    /** For a command that talks to nodes, which must not be those of the folder's copy. */
+    Cluster openOriginal() {
+        Cluster cluster = open();
+        Copies.refuse(cluster);
+        return cluster;
+    }
+
     /** With the newest map. Nodes that run here keep the folder's current; without any, it may have missed a change. */
     Cluster openCurrent() {
-        Cluster cluster = open();
+        Cluster cluster = openOriginal();
         if (!cluster.anyRunning()) {
             hearsFromNodes(cluster);
         }
@@ -62,17 +72,27 @@ final class ClusterDir {
                 .orElseGet(() -> exists() ? Cluster.wantedTopology(dir) : Topology.load("small"));
     }
 
-    /** Makes the folder, or puts the topology in force. Another shape is for a cluster that is stopped on every host. */
+    /** Makes the folder, or puts the topology in force. What hosts must agree on changes only while all are stopped. */
     Cluster init(Optional<String> named) {
+        Seeding.requireFinished(dir);
         if (exists()) {
             Cluster cluster = open();
-            if (hearsFromNodes(cluster) && !topology(named).hasShapeOf(cluster.intendedTopology())) {
-                cluster.requireOriginal();
+            if (!Copies.standIn(cluster) && hearsFromNodes(cluster) && !canJoin(topology(named), cluster)) {
                 throw new InputException(
                         dir
                                 + " is running with another topology; change it with 'apply', or run 'down' on every host first");
             }
         }
         return Cluster.init(dir, topology(named));
+    }
+
+    /** The nodes were heard with the folder's present TLS setting, and on the ports of their map. */
+    private static boolean canJoin(Topology wanted, Cluster running) {
+        Topology current = running.intendedTopology();
+        int basePort = running.slots(Tier.GATEWAY).getFirst().url().getPort();
+        return wanted.hasShapeOf(current)
+                && wanted.tls() == current.tls()
+                && (wanted.basePort().equals(current.basePort())
+                        || wanted.basePort().orElse(basePort) == basePort);
     }
 }

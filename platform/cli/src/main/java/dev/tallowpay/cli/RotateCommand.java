@@ -24,7 +24,7 @@ final class RotateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Rotation rotation = new Rotation(dir.open(), key);
+        Rotation rotation = new Rotation(dir.openOriginal(), key);
         if (retire) {
             rotation.retire();
             System.out.println("This machine's nodes accept only the new key.");

@@ -3,9 +3,11 @@ package dev.tallowpay.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.Copies;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.NodeStatus.State;
 import dev.tallowpay.cluster.change.Census;
+import dev.tallowpay.node.FolderMark;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -16,14 +18,15 @@ import picocli.CommandLine.Mixin;
 @Command(name = "status", description = "Lists this machine's nodes, with leaders, lag, and who is shedding why.")
 final class StatusCommand implements Runnable {
     private static final String ROW = "%-12s %-8s %8s  %s";
-    private static final Set<String> IN_COLUMNS = Set.of("name", "state", "pid");
+    private static final Set<String> IN_COLUMNS = Set.of("name", "state", "pid", FolderMark.FACT);
 
     @Mixin
     private ClusterDir dir = new ClusterDir();
 
     @Override
     public void run() {
-        Cluster cluster = dir.openCurrent();
+        boolean besideACopy = Copies.standIn(dir.open());
+        Cluster cluster = besideACopy ? dir.open() : dir.openCurrent();
         List<NodeStatus> nodes = cluster.status();
         System.out.println(ROW.formatted("NODE", "STATE", "PID", "DETAILS"));
         for (NodeStatus node : nodes) {
@@ -33,6 +36,10 @@ final class StatusCommand implements Runnable {
             String pid = node.pid().isPresent() ? Long.toString(node.pid().getAsLong()) : "-";
             System.out.println(ROW.formatted(node.slot().name(), state, pid, details(node.facts()))
                     .stripTrailing());
+        }
+        if (besideACopy) {
+            System.err.println("The nodes of another folder, such as a copy of this one, are running on its ports.");
+            return;
         }
         Census.ofStores(cluster).remedy(cluster.dir()).ifPresent(System.out::println);
         if (!cluster.topology().hasShapeOf(cluster.intendedTopology())

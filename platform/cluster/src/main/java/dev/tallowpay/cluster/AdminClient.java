@@ -12,9 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Asks nodes on their admin ports. */
@@ -46,14 +48,12 @@ public final class AdminClient {
                 .toList();
     }
 
-    /** One of these slots whose port some node answers on, whichever folder it runs from. */
-    static Optional<Slot> anyTaken(Collection<Slot> slots) {
+    /** The status of each node that answers on one of these slots' ports, whichever folder it runs from. */
+    static Map<Slot, JsonNode> answers(Collection<Slot> slots) {
         return slots.stream()
-                .gather(Gatherers.mapConcurrent(
-                        AT_ONCE,
-                        slot -> Optional.of(slot).filter(_ -> facts(slot).has("pid"))))
-                .flatMap(Optional::stream)
-                .findAny();
+                .gather(Gatherers.mapConcurrent(AT_ONCE, slot -> Map.entry(slot, facts(slot))))
+                .filter(answer -> answer.getValue().has("pid"))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static NodeStatus ask(Slot slot, OptionalLong pid) {

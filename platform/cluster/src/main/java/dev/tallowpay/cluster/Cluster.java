@@ -330,7 +330,7 @@ public final class Cluster {
 
     /** Throws if this is a copy of the folder that the running nodes were started from. */
     public void requireOriginal() {
-        Launching.requireOwnPorts(folder, localSlots());
+        Copies.requireOwnPorts(folder, localSlots());
     }
 
     /** Asks this machine's nodes how they are. A frozen node delays the answer by a second. */

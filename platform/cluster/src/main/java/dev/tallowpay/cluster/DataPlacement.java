@@ -4,12 +4,15 @@ import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
-import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Refuses a change to a stopped cluster that would look for the data where it is not, or read it differently. */
+/**
+ * Refuses a change to a stopped cluster that would look for the data where it is not, or read it differently. The data
+ * may all be on other machines, so there is taken to be some unless the folder is known to be unstarted.
+ */
 final class DataPlacement {
     private DataPlacement() {}
 
@@ -27,15 +30,16 @@ final class DataPlacement {
             throw new InputException(folder.dir()
                     + " is in the middle of a change; run 'up' with the topology of that change, and then 'apply'");
         }
-        if (hasData(folder, layout) && current.openingCredit() != next.openingCredit()) {
+        if (mayHaveData(folder, layout) && current.openingCredit() != next.openingCredit()) {
             throw new InputException(
                     "the data in %s was written with opening_credit %d; another would change every balance that has not moved yet"
                             .formatted(folder.dir(), current.openingCredit()));
         }
     }
 
+    /** Edits that have not run yet count together, for no replica has been rebuilt between them. */
     static void checkMoves(Folder folder, Layout layout, ClusterMap next) {
-        List<List<String>> recorded = hasData(folder, layout) ? recorded(folder, layout) : List.of();
+        List<List<String>> recorded = mayHaveData(folder, layout) ? lastRun(folder, layout) : List.of();
         List<List<String>> wanted = hosts(next);
         for (int group = 0; group < recorded.size(); group++) {
             List<String> before = recorded.get(group);
@@ -45,24 +49,50 @@ final class DataPlacement {
                             .count()
                     > 1) {
                 throw new InputException(
-                        "store group %d would move from %s to %s, and lose the majority that has its data; move one replica at a time, or use 'apply' while it runs"
+                        "store group %d would move from %s to %s, and lose the majority that has its data; move one replica at a time, with an 'up' after each, or use 'apply' while it runs"
                                 .formatted(group, before, after));
             }
         }
     }
 
-    private static boolean hasData(Folder folder, Layout layout) {
-        return layout.slots().stream()
-                .anyMatch(slot -> slot.tier() == Tier.STORE && Files.exists(folder.dataDir(slot)));
+    /** Call before an edited map is kept. */
+    static void noteEdit(Folder folder, Layout layout, ClusterMap next) {
+        if (next.version() != layout.map().version() && mayHaveData(folder, layout)) {
+            String groups = lastRun(folder, layout).stream()
+                    .map(hosts -> String.join(" ", hosts))
+                    .collect(Collectors.joining("\n"));
+            folder.write(folder.placementBeforeEdits(), versionLine(next) + groups + "\n");
+        }
+    }
+
+    static boolean mayHaveData(Folder folder, Layout layout) {
+        return !new Founding(folder).unstarted()
+                || layout.slots().stream().anyMatch(slot -> StoreSeats.hasData(folder, slot));
+    }
+
+    /** A map that came from running nodes since has run. */
+    private static List<List<String>> lastRun(Folder folder, Layout layout) {
+        String version = versionLine(layout.map());
+        return folder.text(folder.placementBeforeEdits())
+                .filter(text -> text.startsWith(version))
+                .map(text -> parse(text.substring(version.length())))
+                .orElseGet(() -> recorded(folder, layout));
+    }
+
+    private static String versionLine(ClusterMap edited) {
+        return "edited to map " + edited.version() + "\n";
     }
 
     /** The hosts of each group. In a folder that is older than the map, the only topology may be one that was edited. */
     private static List<List<String>> recorded(Folder folder, Layout layout) {
         return folder.text(folder.placement())
                 .filter(_ -> folder.storedMap().isEmpty())
-                .map(text ->
-                        text.lines().map(line -> List.of(line.split(" ", -1))).toList())
+                .map(DataPlacement::parse)
                 .orElseGet(() -> hosts(layout.map()));
+    }
+
+    private static List<List<String>> parse(String groups) {
+        return groups.lines().map(line -> List.of(line.split(" ", -1))).toList();
     }
 
     private static List<List<String>> hosts(ClusterMap map) {

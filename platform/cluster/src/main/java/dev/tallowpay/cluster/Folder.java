@@ -69,6 +69,25 @@ record Folder(Path dir) {
         return dir.resolve("placement");
     }
 
+    /** The same for the map that last ran, while edits of the stopped cluster have yet to. */
+    Path placementBeforeEdits() {
+        return dir.resolve("placement-before-edits");
+    }
+
+    /** See {@link Founding}. */
+    Path founding() {
+        return dir.resolve("founding");
+    }
+
+    Path clusterId() {
+        return dir.resolve("cluster.id");
+    }
+
+    /** Exists once this store node has been launched or restored here. */
+    Path seat(Slot store) {
+        return dir.resolve("seats", store.name());
+    }
+
     KeyFiles authority() {
         return keyFiles("ca");
     }
@@ -212,6 +231,17 @@ record Folder(Path dir) {
 
     void write(Path file, byte[] bytes) {
         replace(file, bytes, OWNER_ONLY, true);
+    }
+
+    void delete(Path file) {
+        try {
+            if (Files.exists(file)) {
+                Folders.delete(file);
+                Folders.sync(file.resolveSibling("."));
+            }
+        } catch (IOException e) {
+            throw new ClusterException("cannot delete " + file, e);
+        }
     }
 
     void rename(Path from, Path to) {

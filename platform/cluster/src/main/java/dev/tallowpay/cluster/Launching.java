@@ -21,9 +21,16 @@ final class Launching {
             DataPlacement.checkTerms(folder, layout, topology);
             DataPlacement.checkMoves(folder, layout, layout.map());
         }
-        requireOwnPorts(folder, local);
+        Copies.requireOwnPorts(folder, local);
+        Copies.filled(folder, starting).ifPresent(slot -> {
+            throw new InputException(slot.name() + " is running already, in a process that cannot be seen from here");
+        });
+        StoreSeats.endFoundingIfBegun(folder, local);
+        StoreSeats.refuseToFoundAgain(folder, local, starting);
         Secrets.complete(folder);
         Privacy.enforce(folder);
+        new Founding(folder).start();
+        folder.delete(folder.placementBeforeEdits());
         if (!starting.isEmpty() && !new Processes(folder).anyRunning()) {
             sync(folder);
         }
@@ -33,24 +40,10 @@ final class Launching {
                 folder, topology, new Scheduling(local.stream().map(Slot::tier).toList()));
     }
 
-    /** A copy has the original's secrets, so its nodes would take any of the original's slots that are free. */
-    static void requireOwnPorts(Folder folder, List<Slot> local) {
-        Processes processes = new Processes(folder);
-        if (processes.anyRunning()) {
-            return;
-        }
-        // Asked again, because a node of this folder may have just come to the foreground.
-        AdminClient.anyTaken(local).filter(_ -> !processes.anyRunning()).ifPresent(slot -> {
-            throw new InputException(
-                    "a node of another folder answers at " + slot.adminUrl() + ", so " + folder.dir()
-                            + " may be a copy of a running cluster; it needs ports of its own, which 'up' finds unless base_port fixes them");
-        });
-    }
-
     /** The folder may have just been copied here, and a replica whose keys a power cut takes away cannot come back. */
     private static void sync(Folder folder) {
         try {
-            for (Path dir : Stream.of("tls", "map", ".")
+            for (Path dir : Stream.of("tls", "map", "founding", ".")
                     .map(folder.dir()::resolve)
                     .filter(Files::exists)
                     .toList()) {

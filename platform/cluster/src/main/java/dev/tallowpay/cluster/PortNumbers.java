@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** Gives nodes their ports from one run: first the gateways' HTTP ports, then a link and an admin port for each node. */
 final class PortNumbers {
+    private static final int HIGHEST = 65_535;
+
     private PortNumbers() {}
 
     static List<Posting> all(List<Posting> nodes, int basePort) {
@@ -21,6 +23,21 @@ final class PortNumbers {
                         .map(node -> node.withPorts(new Posting.Ports(0, 0, 0)))
                         .toList(),
                 _ -> basePort);
+    }
+
+    /** Each port keeps its place in the run, so that moving back gives every node the ports that it had. */
+    static List<Posting> movedTo(ClusterMap map, int basePort) {
+        int by = basePort - base(map);
+        if (used(map).last() + by > HIGHEST) {
+            throw new InputException("base_port %d is too high: the nodes' ports would reach %d"
+                    .formatted(basePort, used(map).last() + by));
+        }
+        return map.postings().stream()
+                .map(node -> node.withPorts(new Posting.Ports(
+                        node.ports().link() + by,
+                        node.ports().admin() + by,
+                        node.tier() == Tier.GATEWAY ? node.ports().http() + by : 0)))
+                .toList();
     }
 
     /** Fills in the ports that are 0. */

@@ -1,7 +1,7 @@
 package dev.tallowpay.cluster;
 
-import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Launches and signals a folder's node processes, and keeps a pid file for each. A node has its folder as its working
@@ -23,6 +24,9 @@ final class Processes {
     private static final Duration KILL_LIMIT = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(10);
     private static final String SUFFIX = ".pid";
+
+    /** Runs the rest of its command after a line of input, and exits if the input ends without one. */
+    private static final List<String> GATE = List.of("sh", "-c", "read -r _ && exec \"$@\" </dev/null", "sh");
 
     private final Folder folder;
 
@@ -46,16 +50,21 @@ final class Processes {
                 .toList();
     }
 
+    /** The process becomes a node only once it has been recorded, so a command that is killed leaves none unknown. */
     void launch(Slot slot, ProcessBuilder command) {
-        command.directory(folder.dir().toFile())
-                .redirectInput(new File("/dev/null"))
+        command.command(Stream.concat(GATE.stream(), command.command().stream()).toList())
+                .directory(folder.dir().toFile())
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(folder.log(slot).toFile()))
                 .redirectErrorStream(true);
         try {
             Files.write(folder.log(slot), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
             Privacy.close(folder.log(slot));
-            record(slot, command.start().pid());
+            Process process = command.start();
+            try (OutputStream gate = process.getOutputStream()) {
+                record(slot, process.pid());
+                gate.write('\n');
+            }
         } catch (IOException e) {
             throw new ClusterException("cannot launch " + slot.name(), e);
         }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,11 @@ final class Readiness {
     void await() {
         // Shards first: it is the cheaper question to repeat while hundreds of JVMs are starting.
         awaitShards();
+        Folder folder = new Folder(cluster.dir());
+        folder.locked(() -> {
+            new Founding(folder).end();
+            return folder;
+        });
         for (List<Slot> waiting = notReady(nodes); !waiting.isEmpty(); waiting = notReady(waiting)) {
             problems.failIfAllHaveOne(waiting);
             pause("these nodes are still starting: "
@@ -51,8 +57,10 @@ final class Readiness {
 
     /** Every shard is serving by now, so each leader here soon compares its history with all the others'. */
     private void awaitAgreement() {
-        List<Slot> stores =
-                nodes.stream().filter(slot -> slot.tier() == Tier.STORE).toList();
+        // A group that an interrupted change has yet to list has no slots, and no ledger calls it.
+        List<Slot> stores = nodes.stream()
+                .filter(slot -> slot.tier() == Tier.STORE && slot.posting().inForce())
+                .toList();
         List<NodeStatus> leaders = leadersAmong(stores);
         while (!leaders.stream().allMatch(NodeStatus::hasCompared)) {
             pause("the store groups have not compared their histories, for which they need a ledger");
@@ -75,29 +83,30 @@ final class Readiness {
     }
 
     /**
-     * Looks up a key on every shard, through each of this machine's gateways or else another machine's. The look-up
+     * Looks up a key on every shard, through each of this machine's gateways or else any other machine's. The look-up
      * takes a checkout's path, only a leader with a majority answers it, and it leaves nothing behind.
      */
     private void awaitShards() {
         List<Slot> local =
                 nodes.stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
-        List<Slot> gateways = local.isEmpty() ? cluster.slots(Tier.GATEWAY).subList(0, 1) : local;
+        List<Slot> first = local.isEmpty() ? cluster.slots(Tier.GATEWAY) : local.subList(0, 1);
         List<String> callers = oneCallerForEachShard();
         try (ApiClient api = new ApiClient(cluster)) {
             Map<Slot, Integer> reached = new ConcurrentHashMap<>();
-            for (List<Slot> asked : List.of(gateways.subList(0, 1), gateways)) {
-                List<Slot> waiting = asked;
-                while (!waiting.isEmpty()) {
-                    List<Obstacle> obstacles = waiting.stream()
-                            .gather(Gatherers.mapConcurrent(
-                                    GATEWAYS_AT_ONCE, gateway -> probe(api, gateway, callers, reached)))
-                            .flatMap(Optional::stream)
-                            .toList();
-                    waiting = obstacles.stream().map(Obstacle::gateway).toList();
-                    if (!waiting.isEmpty()) {
-                        pause(obstacles.getFirst().description());
-                    }
-                }
+            Function<List<Slot>, List<Obstacle>> probeEach = gateways -> gateways.stream()
+                    .gather(Gatherers.mapConcurrent(GATEWAYS_AT_ONCE, gateway -> probe(api, gateway, callers, reached)))
+                    .flatMap(Optional::stream)
+                    .toList();
+            for (List<Obstacle> all = probeEach.apply(first);
+                    all.size() == first.size();
+                    all = probeEach.apply(first)) {
+                pause(all.getFirst().description());
+            }
+            for (List<Obstacle> obstacles = probeEach.apply(local);
+                    !obstacles.isEmpty();
+                    obstacles = probeEach.apply(
+                            obstacles.stream().map(Obstacle::gateway).toList())) {
+                pause(obstacles.getFirst().description());
             }
         }
     }

@@ -1,6 +1,8 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.map.ClusterMap;
+import java.nio.file.Files;
+import java.util.stream.Stream;
 
 /** Makes a cluster's folder, or brings it in line with a changed topology. Repeating it changes nothing. */
 final class Setup {
@@ -10,11 +12,19 @@ final class Setup {
     static void apply(Folder folder, Topology topology) {
         folder.locked(() -> {
             Processes processes = new Processes(folder);
+            boolean isNew = isNew(folder, topology);
             ClusterMap map = folder.initialised() ? changed(folder, topology, processes) : first(topology);
+            Founding founding = new Founding(folder);
+            if (isNew || founding.unstarted()) {
+                founding.issue(map);
+            }
             Secrets.provide(folder, processes);
             StoreSeats.clusterId(folder);
             if (topology.tls()) {
                 Certificates.provide(folder, topology);
+            }
+            if (folder.initialised()) {
+                DataPlacement.noteEdit(folder, folder.layout(), map);
             }
             folder.keep(map);
             Manifest.write(folder, new Layout(map, topology).slots(), processes);
@@ -36,6 +46,21 @@ final class Setup {
         });
     }
 
+    /** Whether no command has made a cluster of this folder. It may have the user's own topology.yaml and keys. */
+    private static boolean isNew(Folder folder, Topology topology) {
+        return Stream.of(
+                                folder.clusterId(),
+                                folder.manifest(),
+                                folder.appliedTopology(),
+                                folder.placement(),
+                                folder.maps().dir())
+                        .noneMatch(Files::exists)
+                && topology.slots().stream()
+                        .noneMatch(slot -> StoreSeats.hasData(folder, slot)
+                                || Files.exists(folder.seat(slot))
+                                || Files.exists(folder.log(slot)));
+    }
+
     private static ClusterMap first(Topology topology) {
         return Planner.first(topology, basePort(topology));
     }
@@ -49,6 +74,12 @@ final class Setup {
                             + " is running with another topology; change it with 'apply', stop it with 'down' first, or launch single nodes with 'start'");
         }
         ClusterMap map = layout.map();
+        if (current.shards() != topology.shards()
+                && new Founding(folder).unstartedAnywhere()
+                && !DataPlacement.mayHaveData(folder, layout)) {
+            ClusterMap fresh = first(topology);
+            return map.with(fresh.machines(), fresh.postings(), fresh.slots());
+        }
         DataPlacement.checkTerms(folder, layout, topology);
         if (!current.hasShapeOf(topology)) {
             try (FreePorts ports = new FreePorts(topology)) {
@@ -57,10 +88,10 @@ final class Setup {
         }
         DataPlacement.checkMoves(folder, layout, map);
         int base = PortNumbers.base(map);
-        if (base == 0
-                || (!topology.basePort().equals(current.basePort())
-                        && topology.basePort().orElse(base) != base)) {
+        if (base == 0) {
             map = map.with(PortNumbers.all(map.postings(), basePort(topology)));
+        } else if (!topology.basePort().equals(current.basePort())) {
+            map = map.with(PortNumbers.movedTo(map, topology.basePort().orElse(base)));
         }
         return map;
     }

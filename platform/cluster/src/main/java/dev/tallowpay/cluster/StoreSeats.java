@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.Seat;
@@ -7,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 
 /** What a cluster's folder remembers about its store nodes' data, away from the disks that hold it. */
@@ -18,7 +21,7 @@ final class StoreSeats {
      * host of an upgraded cluster arrives at the same one.
      */
     static long clusterId(Folder folder) {
-        Path file = folder.dir().resolve("cluster.id");
+        Path file = folder.clusterId();
         if (!Files.exists(file)) {
             long id = UUID.nameUUIDFromBytes(Secrets.salt(folder)).getLeastSignificantBits();
             folder.write(file, HexFormat.of().toHexDigits(id) + "\n");
@@ -30,21 +33,63 @@ final class StoreSeats {
                         + " log/identity in any store node's data folder does"));
     }
 
-    /** Call before each launch. Formats the folder of a seat's first holder if it has never run here, and never again. */
-    static void prepare(Folder folder, Slot slot) {
-        Path record = folder.dir().resolve("seats").resolve(slot.name());
-        if (slot.tier() != Tier.STORE || Files.exists(record)) {
+    /**
+     * Call before each launch. An empty data folder may be a missing mount, so it is made ready to begin a shard only if
+     * that shard is known to be new: by the permit of a new cluster, or because the map has yet to put its group in force.
+     * A restore calls it from several threads.
+     */
+    static synchronized void prepare(Folder folder, Slot slot) {
+        if (slot.tier() != Tier.STORE) {
             return;
         }
+        Founding founding = new Founding(folder);
+        endFoundingIfBegun(folder, List.of(slot));
         DataFolder data = new DataFolder(folder.dataDir(slot), Seat.of(clusterId(folder), slot.index()));
-        // Releases before 0.4.0 kept no record, but left a log.
-        if (slot.posting().generation() == 0 && !data.hasData() && !Files.exists(folder.log(slot))) {
+        boolean isNew = slot.posting().stage() == Stage.PLANNED || founding.permits(slot);
+        if (isNew && slot.posting().generation() == 0 && !data.hasData()) {
             try {
                 data.format();
+                Privacy.close(data.dir());
             } catch (IOException e) {
                 throw new ClusterException("cannot prepare " + data.dir(), e);
             }
         }
-        folder.write(record, "This node has been started, so an empty data folder means lost data.\n");
+        founding.spend(slot);
+        if (!Files.exists(folder.seat(slot))) {
+            folder.write(folder.seat(slot), "This node has been started, so an empty data folder means lost data.\n");
+        }
+    }
+
+    /** Data in a seat that was never launched from here shows that the cluster has run, from another copy of the folder. */
+    static void endFoundingIfBegun(Folder folder, List<Slot> slots) {
+        Founding founding = new Founding(folder);
+        if (slots.stream().anyMatch(slot -> hasData(folder, slot) && founding.lists(slot))) {
+            founding.end();
+        }
+    }
+
+    /** Without this, the copy of an unstarted folder would launch shards that can only stay idle. */
+    static void refuseToFoundAgain(Folder folder, List<Slot> local, List<Slot> starting) {
+        Founding founding = new Founding(folder);
+        if (!founding.isAnothers()) {
+            return;
+        }
+        for (Slot slot : starting) {
+            long emptyReplicas = local.stream()
+                    .filter(other -> other.group() == slot.group() && founding.lists(other))
+                    .count();
+            if (founding.lists(slot) && emptyReplicas == Roster.REPLICAS) {
+                throw new InputException(
+                        ("%s has no store data, and was copied from a folder that may have run since, so its shards must not"
+                                        + " begin again. Attach the data, or restore a backup. For a new cluster, run 'init' in an"
+                                        + " empty folder on this machine")
+                                .formatted(folder.dir()));
+            }
+        }
+    }
+
+    /** Whichever cluster's it is. */
+    static boolean hasData(Folder folder, Slot slot) {
+        return slot.tier() == Tier.STORE && new DataFolder(folder.dataDir(slot), Seat.of(0, slot.index())).hasData();
     }
 }

@@ -14,6 +14,8 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,7 +73,7 @@ class SetupTest {
     @Test
     void statelessTiersMayGrowButShardsMayNot() throws IOException {
         Topology tiny = Topology.load("tiny");
-        Cluster.init(dir, tiny);
+        Launches.prepare(Cluster.init(dir, tiny));
 
         assertThat(Cluster.init(
                                 dir,
@@ -92,7 +94,7 @@ class SetupTest {
     @Test
     void aGroupsReplicasMoveOneAtATime() throws IOException {
         Cluster cluster = Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4"));
-        Files.createDirectory(cluster.dataDir(cluster.slot("store-0")));
+        Launches.prepare(cluster.onHost("a"));
 
         assertThatThrownBy(() -> Cluster.init(dir, onHosts("a: 127.0.0.2, d: 127.0.0.5, e: 127.0.0.6")))
                 .isInstanceOf(InputException.class)
@@ -105,6 +107,80 @@ class SetupTest {
                         .host()
                         .name())
                 .isEqualTo("d");
+    }
+
+    @Test
+    void aHostWithoutDataRefusesWhatAHostWithDataWould() throws IOException {
+        String app = "app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, ";
+        Topology first = onHosts(app + stores("a", "b", "c"));
+        Path ran = Cluster.init(dir.resolve("app"), first).dir();
+        Launches.prepare(Cluster.open(ran).onHost("app"));
+        Path fresh = dir.resolve("fresh");
+        Folders.copy(ran, fresh);
+        Folders.delete(fresh.resolve("run"));
+        Topology moved = onHosts(app + stores("d", "e", "f"));
+        Topology richer = Topology.load(Files.writeString(
+                        dir.resolve("rich.yaml"), TopologyWriter.write(first).replace("credit: 0", "credit: 9"))
+                .toString());
+
+        for (Path folder : List.of(ran, fresh)) {
+            assertThatThrownBy(() -> Cluster.init(folder, moved)).hasMessageContaining("from [a, b, c] to [d, e, f]");
+            assertThatThrownBy(() -> Cluster.init(folder, richer)).hasMessageContaining("opening_credit 0");
+            assertThat(Cluster.open(folder).map().version()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void movesThatHaveNotRunCountTogetherAndCanBeTakenBack() throws IOException {
+        Launches.prepare(Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4")));
+        Topology one = onHosts("a: 127.0.0.2, d: 127.0.0.5, c: 127.0.0.4");
+        Topology two = onHosts("a: 127.0.0.2, d: 127.0.0.5, e: 127.0.0.6");
+
+        Cluster.init(dir, one);
+        assertThatThrownBy(() -> Cluster.init(dir, two)).hasMessageContaining("from [a, b, c] to [a, d, e]");
+        Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4"));
+        Launches.prepare(Cluster.init(dir, one));
+        assertThat(Cluster.init(dir, two).slot("store-2").host().name()).isEqualTo("e");
+    }
+
+    @Test
+    void aClusterThatHasNeverStartedMayHaveAnotherNumberOfShards() {
+        Cluster.init(dir, Topology.load("tiny"));
+
+        Cluster cluster = Cluster.init(dir, Topology.load("small"));
+
+        assertThat(cluster.slotTable().foundingShards()).isEqualTo(2);
+        assertThat(Launches.prepare(cluster)).hasSize(6);
+    }
+
+    @Test
+    void aBasePortThatIsChangedBackGivesEveryNodeItsOldPorts() throws IOException {
+        String text = "{gateway: %d, pricing: 1, ledger: 1, store: 3, base_port: %d}";
+        Cluster.init(dir, topology(text.formatted(1, 20_000)));
+        List<Slot> grown =
+                Cluster.init(dir, topology(text.formatted(2, 20_000))).slots();
+
+        assertThat(Cluster.init(dir, topology(text.formatted(2, 21_000)))
+                        .slot("gateway-0")
+                        .url())
+                .hasPort(21_000);
+        assertThat(Cluster.init(dir, topology(text.formatted(2, 20_000))).slots())
+                .isEqualTo(grown);
+    }
+
+    @Test
+    void aProcessThatCouldNotBeRecordedNeverBecomesANode() throws IOException {
+        Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
+        Files.createDirectories(dir.resolve("run/store-0.pid/in-the-way"));
+        Processes processes = new Processes(new Folder(dir));
+
+        assertThatThrownBy(() -> processes.launch(cluster.slot("store-0"), new ProcessBuilder("touch", "unrecorded")))
+                .isInstanceOf(ClusterException.class);
+        processes.launch(cluster.slot("store-1"), new ProcessBuilder("touch", "recorded"));
+        ProcessHandle.current().children().forEach(child -> child.onExit().join());
+
+        assertThat(dir.resolve("recorded")).exists();
+        assertThat(dir.resolve("unrecorded")).doesNotExist();
     }
 
     @Test
@@ -132,11 +208,20 @@ class SetupTest {
     }
 
     private Topology onHost(String address) throws IOException {
-        return onHosts("a: " + address);
+        return topology("{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {a: " + address + "}}");
     }
 
     private Topology onHosts(String hosts) throws IOException {
-        String text = "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {" + hosts + "}}";
+        return topology("{gateway: 1, pricing: 1, ledger: 1, store: 3, hosts: {" + hosts + "}}");
+    }
+
+    private static String stores(String... names) {
+        return Stream.of(names)
+                .map(name -> "%s: {address: 127.0.1.%d, tiers: [store]}".formatted(name, (int) name.charAt(0)))
+                .collect(Collectors.joining(", "));
+    }
+
+    private Topology topology(String text) throws IOException {
         return Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString());
     }
 

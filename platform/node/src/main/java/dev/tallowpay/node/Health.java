@@ -3,6 +3,7 @@ package dev.tallowpay.node;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ final class Health {
     private final Role role;
     private final IntSupplier mapVersion;
     private final Shedding shedding;
+    private final String folder = FolderMark.of(Path.of("."));
     private boolean draining;
 
     Health(Node node, Role role, IntSupplier mapVersion) {
@@ -53,6 +55,7 @@ final class Health {
         Map<String, Object> facts = new LinkedHashMap<>();
         facts.put("name", node.self().name());
         facts.put("pid", ProcessHandle.current().pid());
+        facts.put(FolderMark.FACT, folder);
         facts.put("state", state());
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
         facts.put("map", mapVersion.getAsInt());

@@ -39,9 +39,7 @@ public final class StoreRole {
                 if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {
                     return Bystander.start(node, folder.seat(), String.valueOf(e.getMessage()));
                 }
-                if (!(e instanceof CorruptLogException
-                        || e instanceof DamagedFolderException
-                        || StateFiles.isDamage(e))) {
+                if (!(e instanceof CorruptLogException || e instanceof DamagedFolderException)) {
                     throw e;
                 }
                 LOG.log(
@@ -62,8 +60,9 @@ public final class StoreRole {
         folder.check();
         // Before the log, because RocksDB's lock is what keeps a second process out of the folder.
         DeferredRegistry metrics = new DeferredRegistry();
-        StateMachine state = RocksStateMachine.open(
+        StateMachine state = RocksStateMachine.unopened(
                 folder.state(), folder.seat().shard(), node.roster().slots().foundingShards(), metrics);
+        openUnlessDamaged(state);
         try {
             Role replica = Replica.start(node, folder, settings, state, FileLog.SEGMENT_BYTES);
             metrics.moveTo(node.metrics());
@@ -71,6 +70,18 @@ public final class StoreRole {
         } catch (IOException e) {
             state.close();
             throw e;
+        }
+    }
+
+    /** The log and the vote are sound without the state, which the replica then gets from a peer. */
+    private static void openUnlessDamaged(StateMachine state) throws IOException {
+        try {
+            state.reopen();
+        } catch (IOException e) {
+            if (!StateFiles.isDamage(e)) {
+                throw e;
+            }
+            LOG.log(Level.ERROR, "The state is damaged, and does not open: {0}", e.getMessage());
         }
     }
 }

@@ -126,8 +126,30 @@ class DamagedFolderTest {
             }
 
             assertThat(Files.readAllLines(stores.control().logFile(stores.get(1))))
-                    .filteredOn(line -> line.contains("Rebuilding from the peers"))
+                    .filteredOn(line -> line.matches(".*(will be dropped|does not open|Rebuilding from the peers).*"))
                     .hasSameSizeAs(mishaps);
+            stores.assertKept("cold", WRITES);
+            assertSound(stores);
+        }
+    }
+
+    @Test
+    void damageThatAllThreeFindAtOneStartCostsNoReplicaItsLog() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            stores.stop(0, 1, 2);
+            flipABit(largest(stores.folder(0).resolve("log"), ".log"));
+            Files.delete(largest(stores.folder(1).resolve("state/db"), ".sst"));
+            Files.writeString(stores.folder(2).resolve("state/db/CURRENT"), "MANIFEST-999999\n");
+
+            for (int i = 0; i < 3; i++) {
+                stores.start(i);
+            }
+
+            for (int i = 0; i < 3; i++) {
+                stores.awaitReady(i);
+                assertThat(stores.control().logFile(stores.get(i))).content().doesNotContain("Rebuilding");
+            }
             stores.assertKept("cold", WRITES);
             assertSound(stores);
         }

@@ -69,11 +69,16 @@ public final class FileLog implements Storage, AutoCloseable {
     /**
      * Opens the log, or makes an empty one.
      *
+     * @param stateIndex the state machine durably holds the entries up to here, so damage among those is passed over
      * @param owner runs the callbacks of {@link #sync}
      */
-    public static FileLog open(Path folder, int segmentBytes, Disk disk, Executor owner) throws IOException {
+    public static FileLog open(Path folder, long stateIndex, int segmentBytes, Disk disk, Executor owner)
+            throws IOException {
         Folders.create(folder);
-        return new FileLog(folder, segmentBytes, disk, owner, Recovery.recover(folder));
+        Recovery recovery = Recovery.recover(folder, stateIndex);
+        FileLog log = new FileLog(folder, segmentBytes, disk, owner, recovery.index());
+        recovery.lastDamaged().ifPresent(log::condemn);
+        return log;
     }
 
     @Override
@@ -225,6 +230,10 @@ public final class FileLog implements Storage, AutoCloseable {
             LOG.log(Level.ERROR, "{0} is damaged, and will be dropped once the state holds its entries", segment);
             condemnedThrough = Recovery.numberOf(segment);
         }
+    }
+
+    public boolean holdsDamage() {
+        return condemnedThrough > 0 && index.segments().getFirst().number() <= condemnedThrough;
     }
 
     /** Whether it takes a sync, which begins another segment, before a condemned one can go. */

@@ -15,38 +15,59 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a log back, checking every byte. A crash can damage only the frame that was being written, which
  * nobody was told about, so a bad last frame is cut off. A bad frame with another after it had been synced:
- * that is corruption, and the log does not open.
+ * that is corruption. The log then begins after it, as if it had been cut there, provided that the state machine
+ * holds all that comes before. If not, the log does not open.
  */
 final class Recovery {
     private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
 
     private final LogIndex index = new LogIndex();
 
-    private Recovery() {}
+    private final long stateIndex;
 
-    static LogIndex recover(Path folder) throws IOException {
-        Recovery recovery = new Recovery();
+    /** The latest, and the file that it is in or follows. */
+    private @Nullable CorruptLogException damage;
+
+    private @Nullable Path damagedFile;
+    /** No record since that damage has said where the log stands. */
+    private boolean adrift;
+
+    private Recovery(long stateIndex) {
+        this.stateIndex = stateIndex;
+    }
+
+    static Recovery recover(Path folder, long stateIndex) throws IOException {
+        Recovery recovery = new Recovery(stateIndex);
         List<Long> numbers = segmentNumbers(folder);
-        for (int i = 0; i < numbers.size(); i++) {
-            Segment segment = new Segment(folder, numbers.getFirst() + i);
-            if (numbers.get(i) != segment.number()) {
-                throw new CorruptLogException(segment.file(), "the file is missing");
+        for (long number : numbers) {
+            Segment previous = recovery.index.segments().peekLast();
+            if (previous != null && previous.number() + 1 != number) {
+                recovery.passOver(previous, "the next file is missing");
             }
-            recovery.load(segment, i == numbers.size() - 1);
+            recovery.load(new Segment(folder, number), number == numbers.getLast());
         }
-        return recovery.index;
+        return recovery;
+    }
+
+    LogIndex index() {
+        return index;
+    }
+
+    Optional<Path> lastDamaged() {
+        return Optional.ofNullable(damagedFile);
     }
 
     /** Holds the beginning of a segment against its checksums. */
     static void verify(Path segment, long bytes) throws IOException {
         try (FileChannel channel = FileChannel.open(segment, READ);
                 Arena arena = Arena.ofConfined()) {
-            ByteBuffer file = channel.map(FileChannel.MapMode.READ_ONLY, 0, Math.min(bytes, channel.size()), arena)
-                    .asByteBuffer();
+            ByteBuffer file = arena.allocate(Math.min(bytes, channel.size())).asByteBuffer();
+            Blocks.fill(channel::read, 0, file.slice());
             for (int at = 0; at == 0 || at < bytes; at = LogFormat.frameEnd(file, at)) {
                 if (!LogFormat.frameStartsAt(file, numberOf(segment), at)
                         || records(file, at).isEmpty()) {
@@ -86,32 +107,60 @@ final class Recovery {
 
     private void load(Segment segment, boolean newest) throws IOException {
         index.segments().addLast(segment);
-        try (FileChannel channel = FileChannel.open(segment.file(), READ, WRITE)) {
-            try (Arena arena = Arena.ofConfined()) {
-                ByteBuffer file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
-                        .asByteBuffer();
-                replayFrames(segment, file);
-                boolean whole = segment.bytes() == file.limit() && segment.bytes() > 0;
-                if (!whole && (!newest || hasLaterFrame(segment, file))) {
-                    throw new CorruptLogException(segment.file(), "bad frame at byte " + segment.bytes());
-                }
+        try (FileChannel channel = FileChannel.open(segment.file(), READ, WRITE);
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer file = arena.allocate(channel.size()).asByteBuffer();
+            int unreadableThrough = read(segment, channel, file);
+            int lastFrame = replayFrames(segment, file);
+            for (int next; (next = laterFrame(segment, file)) > 0; lastFrame = replayFrames(segment, file)) {
+                passOver(segment, "bad frame at byte " + segment.bytes());
+                segment.grewBy(next - segment.bytes());
             }
-            if (channel.size() > segment.bytes()) {
-                LOG.log(
-                        Level.INFO,
-                        "Cutting what follows the last whole frame of {0}, at byte {1}",
-                        segment.file(),
-                        segment.bytes());
-                channel.truncate(segment.bytes());
+            // Bytes that cannot be read may be any number of frames, and no torn write.
+            boolean whole = segment.bytes() == file.limit() && segment.bytes() > 0;
+            if (!whole && (!newest || unreadableThrough > segment.bytes())) {
+                passOver(segment, "bad frame at byte " + segment.bytes());
             }
             if (newest) {
-                // After a mere kill, the last frame may be readable without being on the disk.
-                channel.force(true);
+                if (damage != null && (adrift || index.base().index() > stateIndex)) {
+                    throw damage;
+                }
+                settle(segment, channel, file.slice(lastFrame, segment.bytes() - lastFrame));
             }
         }
     }
 
-    private void replayFrames(Segment segment, ByteBuffer file) throws IOException {
+    private static int read(Segment segment, FileChannel channel, ByteBuffer into) throws IOException {
+        try {
+            return Blocks.readOrZero(channel::read, 0, into);
+        } catch (IOException e) {
+            throw new IOException("cannot read " + segment.file() + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void passOver(Segment segment, String finding) {
+        damage = new CorruptLogException(segment.file(), finding);
+        damagedFile = segment.file();
+        adrift = true;
+    }
+
+    /** After a mere kill, the last frame may be readable without being on the disk, and after a failed sync stay so. */
+    private static void settle(Segment newest, FileChannel channel, ByteBuffer lastFrame) throws IOException {
+        if (channel.size() > newest.bytes()) {
+            LOG.log(
+                    Level.INFO,
+                    "Cutting what follows the last whole frame of {0}, at byte {1}",
+                    newest.file(),
+                    newest.bytes());
+            channel.truncate(newest.bytes());
+        }
+        Disk.SYSTEM.write(newest.file(), channel, lastFrame, newest.bytes() - lastFrame.remaining());
+        channel.force(true);
+    }
+
+    /** As far as they are whole. Returns where the last of them begins. */
+    private int replayFrames(Segment segment, ByteBuffer file) throws IOException {
+        int last = segment.bytes();
         while (LogFormat.frameStartsAt(file, segment.number(), segment.bytes())) {
             int start = segment.bytes();
             int version = LogFormat.frameVersion(file, start);
@@ -123,17 +172,25 @@ final class Recovery {
             Optional<List<LogFormat.Stored>> records = records(file, start);
             int offset = start + LogFormat.FRAME_HEADER_BYTES;
             if (records.isEmpty()) {
-                return;
+                break;
             }
             for (LogFormat.Stored stored : records.get()) {
                 replay(segment, stored, offset);
                 offset += stored.bytes();
             }
             segment.grewBy(end - start);
+            last = start;
         }
+        return last;
     }
 
     private void replay(Segment segment, LogFormat.Stored stored, int offset) throws CorruptLogException {
+        if (adrift && stored.type() != LogFormat.RecordType.BALLOT) {
+            // An entry does not give the term of the one before it, so it becomes the base itself.
+            index.endAt(stored.position());
+            adrift = false;
+            return;
+        }
         switch (stored.type()) {
             case BALLOT -> index.save(stored.ballot());
             case END_AT -> index.endAt(stored.position());
@@ -150,12 +207,13 @@ final class Recovery {
         }
     }
 
-    private static boolean hasLaterFrame(Segment segment, ByteBuffer file) {
+    /** Where the first frame after a bad one begins, or 0. */
+    private static int laterFrame(Segment segment, ByteBuffer file) {
         for (int offset = segment.bytes() + 1; offset < file.limit(); offset++) {
             if (LogFormat.frameStartsAt(file, segment.number(), offset)) {
-                return true;
+                return offset;
             }
         }
-        return false;
+        return 0;
     }
 }

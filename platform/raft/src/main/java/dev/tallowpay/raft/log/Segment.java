@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tallowpay.raft.wire.Entry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -15,6 +15,8 @@ import java.util.List;
 
 /** One file of the log, and where in it are the entries that still count. Four bytes of memory an entry. */
 final class Segment {
+    private static final System.Logger LOG = System.getLogger(Segment.class.getName());
+
     private final Path file;
     private final long number;
     /** Includes the frame that is being written. */
@@ -70,7 +72,7 @@ final class Segment {
         count = Math.clamp(index - firstIndex + 1, 0, count);
     }
 
-    /** Reads a run of written entries with one call to the disk; about {@code maxBytes}. It ends before a damaged one. */
+    /** Reads a run of written entries with one call to the disk; about {@code maxBytes}. It ends before a damaged one, and is empty if the disk fails. */
     List<Entry> read(long from, long to, int maxBytes) {
         int first = (int) (from - firstIndex);
         int limit = (int) (Math.min(to, lastIndex()) - firstIndex) + 1;
@@ -90,7 +92,8 @@ final class Segment {
             }
             return entries;
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            LOG.log(Level.WARNING, "Cannot read {0}: {1}", file, e);
+            return List.of();
         }
     }
 
@@ -105,10 +108,7 @@ final class Segment {
     /** The bytes from the offset, fewer if the file ends first. */
     private static ByteBuffer read(FileChannel channel, int offset, int length) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(length);
-        int read = 0;
-        while (buffer.hasRemaining() && read >= 0) {
-            read = channel.read(buffer, (long) offset + buffer.position());
-        }
+        Blocks.fill(channel::read, offset, buffer);
         return buffer.flip();
     }
 }

@@ -2,11 +2,13 @@ package dev.tallowpay.raft.snapshot;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.log.Blocks;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +62,9 @@ public final class SnapshotSource implements AutoCloseable {
     }
 
     public void onRequest(ChunkRequest request) {
-        if (requests.offer(request) && (thread == null || !thread.isAlive())) {
+        // A thread that was ending may have left the queue full.
+        boolean _ = requests.offer(request);
+        if (thread == null || !thread.isAlive()) {
             thread = Thread.ofPlatform().name("snapshot-out").daemon().start(this::run);
         }
     }
@@ -117,11 +121,11 @@ public final class SnapshotSource implements AutoCloseable {
     private Chunk read(List<Path> files, ChunkRequest request) throws IOException {
         Path path = files.get(request.getFile());
 
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            long left = file.length() - request.getOffset();
-            byte[] bytes = new byte[(int) Math.min(left, CHUNK_BYTES)];
-            file.seek(request.getOffset());
-            file.readFully(bytes);
+        try (FileChannel file = FileChannel.open(path)) {
+            long left = file.size() - request.getOffset();
+            ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(left, CHUNK_BYTES));
+            // The peer's check finds such zeros, and it may have those bytes itself.
+            int _ = Blocks.readOrZero(file::read, request.getOffset(), bytes);
             ByteString data = ByteString.copyFrom(bytes);
             return Chunk.newBuilder()
                     .setTransfer(request.getTransfer())

@@ -91,6 +91,53 @@ class FileLogDamageTest {
     }
 
     @Test
+    void damageAmongEntriesThatTheStateHoldsCostsOnlyTheOldPartOfTheLog() throws Exception {
+        for (int segmentBytes : new int[] {1, 1 << 20}) {
+            FileLogFixture fixture = new FileLogFixture(folder.resolve("of-" + segmentBytes), segmentBytes);
+            int firstFrameBytes = writeTwoFrames(fixture);
+            try (FileLog log = fixture.open()) {
+                log.append(THIRD);
+                fixture.sync(log);
+            }
+            Path first = fixture.files().getFirst();
+            byte[] whole = Files.readAllBytes(first);
+            for (int at = 0; at < firstFrameBytes; at++) {
+                byte[] damaged = whole.clone();
+                damaged[at] ^= 0x10;
+                Files.write(first, damaged);
+                try (FileLog log = fixture.open(Disk.SYSTEM, 2)) {
+                    assertThat(log.ballot()).isEqualTo(new Ballot(2, 0));
+                    assertThat(log.base().index()).isBetween(1L, 2L);
+                    assertThat(log.last().index()).isEqualTo(3);
+                    assertThat(entries(log)).endsWith(THIRD);
+                }
+            }
+
+            try (FileLog log = fixture.open(Disk.SYSTEM, 2)) {
+                fixture.sync(log);
+                log.compact(3, 100);
+            }
+            assertThat(first).doesNotExist();
+            try (FileLog log = fixture.open()) {
+                assertThat(log.last().index()).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void aSegmentThatCannotBeReadIsCondemned() throws Exception {
+        FileLogFixture fixture = fixture();
+        writeTwoFrames(fixture);
+        try (FileLog log = fixture.open()) {
+            Files.delete(firstFile());
+            Files.createDirectory(firstFile());
+
+            assertThat(entries(log)).isEmpty();
+            assertThat(log.endsInDamage()).isTrue();
+        }
+    }
+
+    @Test
     void aNewSegmentThatNeverGotItsFirstFrameIsReused() throws Exception {
         FileLogFixture fixture = fixture();
         writeTwoFrames(fixture);

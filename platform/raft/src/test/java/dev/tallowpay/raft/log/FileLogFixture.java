@@ -23,8 +23,12 @@ final class FileLogFixture {
     }
 
     FileLog open(Disk disk) throws IOException {
+        return open(disk, 0);
+    }
+
+    FileLog open(Disk disk, long stateIndex) throws IOException {
         callbacks.clear();
-        return FileLog.open(folder, segmentBytes, disk, callbacks::add);
+        return FileLog.open(folder, stateIndex, segmentBytes, disk, callbacks::add);
     }
 
     FileLog open() throws IOException {

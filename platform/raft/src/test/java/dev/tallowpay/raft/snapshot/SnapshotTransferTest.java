@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.Chunk;
+import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,24 @@ class SnapshotTransferTest {
         }
         assertThat(installs).hasValue(0);
         assertThat(folder.resolve("in")).doesNotExist();
+    }
+
+    @Test
+    void requestsThatComeWhileATransferEndsDoNotStopTheNext() throws Exception {
+        CountDownLatch attempts = new CountDownLatch(3);
+        SnapshotSource.Checkpointer slowToDelete = target -> {
+            Files.createDirectory(target);
+            for (int file = 0; file < 2_000; file++) {
+                Files.createFile(target.resolve("file" + file));
+            }
+            attempts.countDown();
+            throw new IOException("the transfer ends here");
+        };
+        try (SnapshotSource source = new SnapshotSource(folder.resolve("out"), slowToDelete, _ -> {}, _ -> {})) {
+            do {
+                source.onRequest(ChunkRequest.newBuilder().setTransfer(1).build());
+            } while (!attempts.await(100, TimeUnit.MICROSECONDS));
+        }
     }
 
     private static void await(CountDownLatch latch) throws IOException {

@@ -117,16 +117,18 @@ public record DataFolder(Path dir, Seat seat) {
 
     /**
      * Leaves the folder empty, for a rebuild from the peers. Both parts go, because a replica that is empty stays out
-     * of elections, and one with half of its data would not. What an unfinished rebuild has gathered is dropped.
+     * of elections, and one with half of its data would not. Nothing is deleted: what was set aside
+     * before may be older than this, or newer.
      */
     public void setAside() throws IOException {
         Folders.create(damaged());
         Files.deleteIfExists(permit());
         for (Path part : List.of(state(), log())) {
             Path kept = damaged().resolve(part.getFileName());
-            if (Files.exists(kept)) {
-                Folders.delete(part);
-            } else if (Files.exists(part)) {
+            for (int n = 2; Files.exists(kept); n++) {
+                kept = damaged().resolve(part.getFileName() + "." + n);
+            }
+            if (Files.exists(part)) {
                 Files.move(part, kept, StandardCopyOption.ATOMIC_MOVE);
             }
         }

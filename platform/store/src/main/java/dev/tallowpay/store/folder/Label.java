@@ -24,8 +24,9 @@ record Label(List<String> lines) {
                 "cluster %016x".formatted(seat.cluster()), "shard " + seat.shard(), "replica " + seat.replica()));
     }
 
+    /** Unless it is known to be missing: a disk that fails must not look like a folder that lacks a part. */
     static boolean isOn(Path folder) {
-        return Files.exists(folder.resolve(NAME));
+        return !Files.notExists(folder.resolve(NAME));
     }
 
     void putOn(Path folder) throws IOException {

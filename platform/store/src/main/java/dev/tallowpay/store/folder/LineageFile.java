@@ -29,7 +29,7 @@ public final class LineageFile {
     /** The state of an earlier release has none. */
     static Lineage read(Path state) throws IOException {
         Path file = state.resolve(NAME);
-        if (!Files.exists(file)) {
+        if (Files.notExists(file)) {
             return Lineage.getDefaultInstance();
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));

@@ -15,6 +15,7 @@ import dev.tallowpay.store.state.StorageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,8 +32,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * The thread that owns the state machine. It does what it is given in order; any thread may give it work. Once the
- * state is known to be damaged, it is left alone until a peer's replaces it. The log goes on meanwhile.
+ * The thread that owns the state machine. It does what it is given in order; any thread may give it work. A state
+ * that is known to be damaged works on until a peer's replaces it, since the peers may be no better off. If the damage
+ * is met in the middle of some work, the state is torn, and is left alone until it is replaced or reopened.
  */
 final class Applier implements CheckpointSource {
     private static final System.Logger LOG = System.getLogger(Applier.class.getName());
@@ -73,19 +75,20 @@ final class Applier implements CheckpointSource {
     private volatile Map<String, Object> status = Map.of();
     private volatile boolean closing;
     private volatile boolean damaged;
-    /** The damage was met in the middle of some work, which must not be made durable. */
-    private boolean torn;
-    /** The last entry that was given, whether or not it could be applied. */
-    private long givenThrough;
+    /** What is in memory must not be used or made durable. */
+    private volatile boolean torn;
 
     private boolean closed;
     private boolean failed;
 
-    Applier(StateMachine state, Custody custody, ApplyPriority priority) {
+    /** @param base where the log begins. A state that is older than that cannot go on from it */
+    Applier(StateMachine state, Position base, Custody custody, ApplyPriority priority) {
         this.custody = custody;
         this.priority = priority;
         this.state = state;
-        progress = progressOf(state, true);
+        torn = !state.isOpen() || state.appliedIndex() < base.index();
+        damaged = torn;
+        progress = torn ? new Progress(base, 0, base.index(), false) : progressOf(state, true);
     }
 
     Map<String, Object> status() {
@@ -96,18 +99,29 @@ final class Applier implements CheckpointSource {
         return progress;
     }
 
-    /** Applies the entries, then answers the reads. The replies follow the order of the requests. */
-    void submit(List<Committed> entries, List<Request> reads, long logTimeMillis, Consumer<List<Reply>> done) {
+    /**
+     * Applies the entries, then answers the reads. The replies follow the order of the requests.
+     *
+     * @param through the last entry that was given, now or before
+     */
+    void submit(
+            List<Committed> entries,
+            List<Request> reads,
+            long through,
+            long logTimeMillis,
+            Consumer<List<Reply>> done) {
         execute(() -> {
             List<Reply> replies = new ArrayList<>();
-            unlessDamaged(() -> {
-                entries.forEach(committed -> apply(committed, replies));
-                answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
-                progress = progressOf(state, progress.hasRoom());
+            unlessTorn(() -> {
+                // Otherwise the state has gone back, and all that it lacks will be given again.
+                if (state.appliedIndex() >= through - entries.size()) {
+                    entries.forEach(committed -> apply(committed, replies));
+                    answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
+                    progress = progressOf(state, progress.hasRoom());
+                }
             });
             int writes = 0;
             for (Committed committed : entries) {
-                givenThrough = committed.index();
                 writes += committed.requests().size();
             }
             while (replies.size() < writes + reads.size()) {
@@ -117,17 +131,16 @@ final class Applier implements CheckpointSource {
         });
     }
 
-    private void unlessDamaged(Runnable work) {
+    private void unlessTorn(Runnable work) {
         try {
-            if (!damaged) {
+            if (!torn) {
                 work.run();
             }
         } catch (StorageException e) {
             if (!StateFiles.isDamage(e)) {
                 throw e;
             }
-            torn = true;
-            markDamaged(e);
+            tear(e);
         }
     }
 
@@ -135,14 +148,55 @@ final class Applier implements CheckpointSource {
         return damaged;
     }
 
+    boolean torn() {
+        return torn;
+    }
+
     void reportDamage(IOException finding) {
         execute(() -> markDamaged(finding));
+    }
+
+    /** The log does not give the entry that comes next. */
+    void reportGap(IOException finding) {
+        execute(() -> tear(finding));
     }
 
     private void markDamaged(Exception finding) {
         LOG.log(Level.ERROR, "The state is damaged, and will be replaced by a peer''s: {0}", finding.getMessage());
         damaged = true;
+    }
+
+    private void tear(Exception finding) {
+        markDamaged(finding);
+        torn = true;
         withoutRoom();
+    }
+
+    /**
+     * Takes a torn state back to its last flush, if that is an entry within the range, and then tells {@code done} where
+     * it stands, before any later work.
+     */
+    void reopen(long from, long through, Consumer<Position> done) {
+        execute(() -> {
+            if (torn) {
+                try {
+                    state.abandon();
+                    state.reopen();
+                } catch (IOException e) {
+                    LOG.log(Level.DEBUG, "The damaged state does not open: {0}", e.getMessage());
+                    return;
+                }
+                if (state.appliedIndex() >= from && state.appliedIndex() <= through) {
+                    resume(done);
+                }
+            }
+        });
+    }
+
+    private void resume(Consumer<Position> done) {
+        torn = false;
+        progress = progressOf(state, true);
+        done.accept(progress.applied());
     }
 
     private void answer(List<Request> reads, long logTimeMillis, List<Reply> replies) {
@@ -189,7 +243,7 @@ final class Applier implements CheckpointSource {
             execute(() -> {
                 upkeepQueued.set(false);
                 custody.save();
-                unlessDamaged(() -> {
+                unlessTorn(() -> {
                     progress = progressOf(state, state.maintain());
                     status = state.status();
                 });
@@ -204,31 +258,53 @@ final class Applier implements CheckpointSource {
 
     @Override
     public long checkpoint(Path folder) throws IOException {
-        long index = await(() -> sound().checkpoint(folder));
+        if (damaged) {
+            throw new IOException("the state is damaged");
+        }
+        return snapshot(folder);
+    }
+
+    /** A checkpoint for a peer, which checks every file and may be able to mend it. */
+    long snapshot(Path folder) throws IOException {
+        long index = await(() -> whole().checkpoint(folder));
         verifyOwn(StateFiles::verifyListing, folder);
         custody.stamp(folder);
         return index;
     }
 
-    /** Checks what was made from the state's own files, on the caller's thread. */
-    void verifyOwn(FileCheck check, Path path) throws IOException {
+    /** In a file of such a checkpoint, on the caller's thread. Damage is no reason to stop sending it. */
+    void lookForDamage(Path file) {
+        try {
+            verifyOwn(StateFiles::verify, file);
+        } catch (IOException e) {
+            LOG.log(Level.DEBUG, "A file of a snapshot fails its check: {0}", e.getMessage());
+        }
+    }
+
+    private void verifyOwn(FileCheck check, Path path) throws IOException {
         try {
             check.verify(path);
         } catch (IOException e) {
-            if (StateFiles.isDamage(e)) {
+            // RocksDB calls a missing file damage, but a checkpoint is deleted when its transfer ends.
+            if (StateFiles.isDamage(e) && Files.exists(path)) {
                 reportDamage(e);
             }
             throw e;
         }
     }
 
-    /** Blocks. */
+    /** Blocks. There are none to check once the state is known to be damaged. */
     List<Path> files() throws IOException {
-        return await(() -> sound().files());
+        return await(() -> damaged ? List.of() : state.files());
     }
 
-    private StateMachine sound() throws IOException {
-        if (damaged) {
+    /** Checks one of those, on the caller's thread. */
+    void verify(Path file) throws IOException {
+        StateFiles.verify(file, await(() -> whole().journalBytesIn(file)));
+    }
+
+    private StateMachine whole() throws IOException {
+        if (torn) {
             throw new IOException("the state is damaged");
         }
         return state;
@@ -236,21 +312,22 @@ final class Applier implements CheckpointSource {
 
     /**
      * Blocks until the snapshot is installed, and tells {@code done} where the state then stands, before any later
-     * work. Ignores a snapshot that the log has overtaken during the transfer, since that log may be gone by now.
+     * work. A sound state ignores a snapshot that it has overtaken during the transfer.
+     *
+     * @param keptAfter the log has all entries after this index
      */
-    void restore(Path folder, long index, Consumer<Position> done) throws IOException {
+    void restore(Path folder, long keptAfter, Consumer<Position> done) throws IOException {
         await(() -> {
-            if (damaged && index < Math.max(givenThrough, state.appliedIndex())) {
-                throw new IOException("it is older than the damaged state");
+            long index = state.indexOf(folder);
+            if (damaged && index < keptAfter) {
+                throw new IOException("it is older than the log");
             }
             if (damaged || index > state.appliedIndex()) {
                 state.restore(folder, this::mayWaitForTheDisk);
                 custody.replaced();
                 damaged = false;
-                torn = false;
             }
-            progress = progressOf(state, true);
-            done.accept(progress.applied());
+            resume(done);
             return index;
         });
     }
@@ -270,7 +347,9 @@ final class Applier implements CheckpointSource {
         execute(() -> {
             closed = true;
             custody.save();
-            if (!torn) {
+            if (torn) {
+                state.abandon();
+            } else {
                 state.close();
             }
             done.run();

@@ -64,9 +64,9 @@ final class Delivery {
         return jobs.isEmpty() ? 0 : clock.nanos() - jobs.getFirst();
     }
 
-    /** The state machine was replaced by a snapshot at this index. */
+    /** The state machine was replaced or reopened, and stands at this index. It skips what it is given twice. */
     void restartAfter(long index) {
-        delivered = Math.max(delivered, index);
+        delivered = index;
     }
 
     void deliver(long commit, long logTimeMillis) {
@@ -81,7 +81,11 @@ final class Delivery {
             if (!entries.isEmpty() || !ready.isEmpty()) {
                 jobs.addLast(behindSince);
                 applier.submit(
-                        entries, ready, logTimeMillis, replies -> loop.execute(() -> finish(entries, ready, replies)));
+                        entries,
+                        ready,
+                        delivered,
+                        logTimeMillis,
+                        replies -> loop.execute(() -> finish(entries, ready, replies)));
             }
         }
         behind = delivered < commit;
@@ -95,8 +99,8 @@ final class Delivery {
             entries.add(new Applier.Committed(delivered, entry, writes.take(delivered, entry.getTerm())));
         }
         if (entries.isEmpty() && delivered < commit) {
-            applier.reportDamage(
-                    new IOException("entry " + (delivered + 1) + ", which it needs next, fails its checksum"));
+            applier.reportGap(
+                    new IOException("entry " + (delivered + 1) + ", which it needs next, cannot be read from the log"));
         }
         return entries;
     }

@@ -14,7 +14,7 @@ final class LogAndState {
     /** A state has the log time of its last command. A log that does not reach the state is dropped anyway. */
     static void requireMatch(Storage log, StateMachine state) throws ForeignFolderException {
         long index = state.appliedIndex();
-        if (!log.contains(new Position(index, state.appliedTerm()))) {
+        if (!state.isOpen() || !log.contains(new Position(index, state.appliedTerm()))) {
             return;
         }
         List<Long> changes = log.changes();

@@ -19,7 +19,6 @@ import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.cut.StoreConsole;
 import dev.tallowpay.store.folder.DataFolder;
-import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,6 +67,7 @@ public final class Replica implements Role {
     private final Intake intake;
     private final Delivery delivery;
     private final Snapshots snapshots;
+    private final Repair repair;
     private final Ticker ticker;
     private final StoreConsole console;
     private final ReplicaMetrics metrics;
@@ -90,9 +90,9 @@ public final class Replica implements Role {
         this.folder = folder;
         custody = new Custody(folder);
         Lineage lineage = folder.lineage();
-        log = FileLog.open(folder.log(), segmentBytes, settings.disk(), this::post);
+        log = FileLog.open(folder.log(), state.appliedIndex(), segmentBytes, settings.disk(), this::post);
         LogAndState.requireMatch(log, state);
-        applier = new Applier(state, custody, settings.priority());
+        applier = new Applier(state, log.base(), custody, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
                 new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
@@ -113,10 +113,10 @@ public final class Replica implements Role {
                 this::post,
                 (to, message) -> peers.send(to, message.setTerm(raft.term()).build()),
                 this::restored);
+        repair = new Repair(peers.self(), raft, log, applier, snapshots, delivery, this::post, loop.nanos());
         scrub = new Scrub(
                 List.of(
-                        new Scrub.Shelf(
-                                applier::files, StateFiles::verify, (_, finding) -> applier.reportDamage(finding)),
+                        new Scrub.Shelf(applier::files, applier::verify, (_, finding) -> applier.reportDamage(finding)),
                         new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
@@ -212,10 +212,7 @@ public final class Replica implements Role {
     private void tick() {
         ticked = true;
         raft.tick();
-        // A leader that is damaged has no room, and so hands over first.
-        if (applier.damaged()) {
-            raft.following().ifPresent(snapshots::fetchFrom);
-        }
+        repair.tick(loop.nanos());
         if (++ticks % 2 == 0) {
             applier.upkeep();
             if (custody.upToDate()) {
@@ -230,7 +227,7 @@ public final class Replica implements Role {
         if (log.endsInDamage()) {
             raft.requestSync();
         }
-        long own = Math.min(applier.progress().durableIndex(), delivery.delivered());
+        long own = Math.min(Math.min(applier.progress().durableIndex(), snapshots.keptAfter()), delivery.delivered());
         log.compact(Math.min(own, Math.min(raft.neededAfter(), snapshots.neededAfter())), KEEP_SEGMENTS);
         log.compact(own, MAX_SEGMENTS);
     }
@@ -277,7 +274,7 @@ public final class Replica implements Role {
     /** Only once the replica has rejoined and has its vote is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return raft.seated() && !applier.damaged();
+        return raft.seated() && !applier.damaged() && !log.holdsDamage();
     }
 
     @Override
@@ -344,6 +341,9 @@ public final class Replica implements Role {
     private final class RaftHost implements Host {
         private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
+        /** So much worse that the leadership goes to a replica that is only damaged. */
+        private static final long TORN_NANOS = 5 * WITHOUT_ROOM_NANOS;
+
         @Override
         public long nanos() {
             return loop.nanos();
@@ -375,7 +375,10 @@ public final class Replica implements Role {
          */
         @Override
         public long delayNanos() {
-            if (!applier.progress().hasRoom()) {
+            if (applier.torn()) {
+                return TORN_NANOS;
+            }
+            if (applier.damaged() || !applier.progress().hasRoom()) {
                 return WITHOUT_ROOM_NANOS;
             }
             return Math.max(ticker.starvationNanos(), intake.open() ? 0 : delivery.lagNanos());

@@ -22,6 +22,10 @@ final class Snapshots implements AutoCloseable {
     private final Map<Integer, SnapshotSource> sources = new HashMap<>();
     private final Function<Integer, SnapshotSource> newSource;
     private final SnapshotFetcher fetcher;
+    private final Applier applier;
+
+    /** The log after this index is kept during a fetch, so a snapshot need not be as new as a damaged state. */
+    private volatile long keptAfter;
 
     /** Both callbacks run on the loop. */
     Snapshots(
@@ -31,27 +35,28 @@ final class Snapshots implements AutoCloseable {
             BiConsumer<Integer, Message.Builder> send,
             BiConsumer<Position, Lineage> restored)
             throws IOException {
+        this.applier = applier;
         Path folder = data.snapshots();
         Folders.delete(folder);
         Folders.create(folder);
         newSource = peer -> new SnapshotSource(
                 folder.resolve("to-" + peer),
-                applier::checkpoint,
-                file -> applier.verifyOwn(StateFiles::verify, file),
+                applier::snapshot,
+                applier::lookForDamage,
                 chunk -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunk(chunk))));
         fetcher = new SnapshotFetcher(
                 folder.resolve("incoming"),
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
-                StateFiles::verify,
-                (fetched, index) -> {
+                file -> StateFiles.verifyOrMend(file, data.state()),
+                (fetched, _) -> {
                     Lineage lineage = data.lineageOf(fetched);
                     // Until the loop has heard of it, the transfer must count as under way, or another would begin.
                     CountDownLatch heard = new CountDownLatch(1);
                     applier.restore(
                             fetched,
-                            index,
+                            keptAfter,
                             position -> loop.execute(() -> {
                                 restored.accept(position, lineage);
                                 heard.countDown();
@@ -61,6 +66,9 @@ final class Snapshots implements AutoCloseable {
     }
 
     void fetchFrom(int source) {
+        if (!fetching()) {
+            keptAfter = applier.progress().durableIndex();
+        }
         fetcher.fetchFrom(source);
     }
 
@@ -74,6 +82,11 @@ final class Snapshots implements AutoCloseable {
         } else if (message.hasChunk()) {
             fetcher.onChunk(message.getChunk());
         }
+    }
+
+    /** This replica may need the log after this index again. */
+    long keptAfter() {
+        return fetching() ? keptAfter : Long.MAX_VALUE;
     }
 
     /** A peer that is fetching from here will need the log after this index. */

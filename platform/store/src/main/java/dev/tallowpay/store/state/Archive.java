@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -152,6 +153,12 @@ final class Archive implements AutoCloseable {
     /** As of the last flush. */
     List<Path> files() {
         return namesIn(durable).stream().map(folder::resolve).toList();
+    }
+
+    /** What the last flush left in one of the journal's files. */
+    long journalBytesIn(Path file) {
+        Map<String, Long> journalBytes = JournalFiles.bytesOf(durable.getJournalFilesList(), durable.getJournalBytes());
+        return journalBytes.getOrDefault(file.toFile().getName(), 0L);
     }
 
     long sizeBytes() {

@@ -1,12 +1,10 @@
 package dev.tallowpay.store.state;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +13,7 @@ final class Frames {
     /** Nearly every frame is shorter. */
     static final int FIRST_READ_BYTES = 256;
 
+    private static final int VERIFIED_AT_ONCE = 1 << 16;
     private static final int LONGEST_RECORD = 8 << 20;
 
     /** Gives so many of the journal's bytes, with zeros for those that it does not have. */
@@ -25,15 +24,15 @@ final class Frames {
     private Frames() {}
 
     static Fact read(long position, Bytes journal, JournalFiles files) throws IOException {
-        return Fact.unpack(recordOf(frameAt(position, journal, files)), position);
+        return Fact.unpack(recordOf(frameAt(position, journal, files::pathAt)), position);
     }
 
-    static byte[] frameAt(long position, Bytes journal, JournalFiles files) throws IOException {
+    static byte[] frameAt(long position, Bytes journal, LongFunction<Path> files) throws IOException {
         byte[] bytes = journal.at(position, FIRST_READ_BYTES);
         int size = sizeOf(bytes);
         bytes = size > bytes.length ? journal.at(position, size) : bytes;
         if (!isIntact(bytes, size, position)) {
-            throw new DamageException(files.pathAt(position), "fails its checksum at position " + position);
+            throw new DamageException(files.apply(position), "fails its checksum at position " + position);
         }
         return bytes;
     }
@@ -71,37 +70,24 @@ final class Frames {
         return in;
     }
 
-    /** The last frame may be cut short, as the file may be growing. Opening a journal checks the files' lengths. */
-    static void verify(Path file, long firstPosition) throws IOException {
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
-            byte[] frame = new byte[FIRST_READ_BYTES];
-            for (long position = firstPosition; in.readNBytes(frame, 0, Integer.BYTES) == Integer.BYTES; ) {
-                int size = sizeOf(frame);
-                frame = size > frame.length ? Arrays.copyOf(frame, size) : frame;
-                int read = size > 0 ? Integer.BYTES + in.readNBytes(frame, Integer.BYTES, size - Integer.BYTES) : 0;
-                if (read < size && !hidesAnother(frame, read, position)) {
-                    return;
+    /** Requires whole frames in exactly so many bytes. The file may be growing beyond them. */
+    static void verify(Path file, long firstPosition, long bytes) throws IOException {
+        try (StoredFile stored = StoredFile.open(file)) {
+            for (long offset = 0; offset < bytes; ) {
+                byte[] span = stored.bytesAt(offset, (int) Math.min(bytes - offset, VERIFIED_AT_ONCE));
+                long start = offset;
+                byte[] frame = frameAt(
+                        firstPosition + offset, (at, count) -> stored.bytesAt(at - firstPosition, count), _ -> file);
+                while (frame != null) {
+                    offset += sizeOf(frame);
+                    frame = intactAt(span, (int) (offset - start), firstPosition + offset);
                 }
-                if (read < size || !isIntact(frame, size, position)) {
-                    throw new DamageException(file, "fails its checksum at byte " + (position - firstPosition));
+                // The zeros that stand for missing bytes may happen to be right.
+                if (offset > Math.min(bytes, stored.channel().size())) {
+                    throw new DamageException(file, "ends within a frame");
                 }
-                position += size;
             }
         }
-    }
-
-    /** Whether a frame that runs past the end of its file has a whole one inside, so that its length must be wrong. */
-    private static boolean hidesAnother(byte[] cut, int length, long position) {
-        for (int from = 1; from + Integer.BYTES < length; from++) {
-            // The zeros end a length that would otherwise run on.
-            int size = sizeOf(Arrays.copyOf(Arrays.copyOfRange(cut, from, from + Integer.BYTES), 2 * Integer.BYTES));
-            if (size > 0
-                    && size <= length - from
-                    && isIntact(Arrays.copyOfRange(cut, from, from + size), size, position + from)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static int checksum(byte[] bytes, int length, long position) {

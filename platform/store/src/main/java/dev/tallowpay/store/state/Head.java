@@ -24,6 +24,11 @@ final class Head {
     private static final int CARRIED_BYTES = 256;
 
     private static final int PACKED_ROWS_BYTES = 1024;
+    /**
+     * For an owner that deletes rows. Each that is deleted outside the head slows every scan until the largest merge,
+     * so the fullest cart must fit.
+     */
+    private static final int CHANGING_ROWS_BYTES = 32 * 1024;
 
     private final Table table;
     private final byte[] key;
@@ -36,6 +41,7 @@ final class Head {
     /** Null until first used. */
     private @Nullable Rows rows;
 
+    private boolean deletesRows;
     private boolean changed;
 
     Head(Table table, byte[] key, HeadRecord stored) {
@@ -43,6 +49,7 @@ final class Head {
         this.key = key;
         this.stored = stored;
         this.totalsPresent = stored.getTotalsPresent();
+        this.deletesRows = stored.getDeletesRows();
         this.keyFilter = stored.getKeyFilter();
         for (int i = 0; i < stored.getTotalsCount(); i++) {
             totals[i] = stored.getTotals(i);
@@ -93,7 +100,7 @@ final class Head {
         rows().put(row);
         if (rows instanceof PackedRows packed) {
             changed = true;
-            if (packed.sizeBytes() > PACKED_ROWS_BYTES) {
+            if (packed.sizeBytes() > (deletesRows ? CHANGING_ROWS_BYTES : PACKED_ROWS_BYTES)) {
                 rows = new SeparateRows(table, key);
                 packed.copyTo(rows);
             }
@@ -101,8 +108,27 @@ final class Head {
     }
 
     void delete(String name) {
+        if (!deletesRows && rows() instanceof SeparateRows separate) {
+            takeBack(separate);
+        }
         rows().delete(name);
-        changed |= rows instanceof PackedRows;
+        changed |= !deletesRows || rows instanceof PackedRows;
+        deletesRows = true;
+    }
+
+    private void takeBack(SeparateRows separate) {
+        PackedRows packed = new PackedRows(ByteString.EMPTY);
+        separate.scan("", "", row -> {
+            packed.put(row);
+            return packed.sizeBytes() <= CHANGING_ROWS_BYTES;
+        });
+        if (packed.sizeBytes() <= CHANGING_ROWS_BYTES) {
+            packed.scan("", "", row -> {
+                separate.delete(row.getName());
+                return true;
+            });
+            rows = packed;
+        }
     }
 
     boolean mayHaveKey(byte[] onceKey) {
@@ -124,8 +150,10 @@ final class Head {
 
     /** Seals what the head should not carry, and returns the head. */
     HeadRecord toRecord() {
-        HeadRecord.Builder record =
-                HeadRecord.newBuilder().setTotalsPresent(totalsPresent).setKeyFilter(keyFilter);
+        HeadRecord.Builder record = HeadRecord.newBuilder()
+                .setTotalsPresent(totalsPresent)
+                .setKeyFilter(keyFilter)
+                .setDeletesRows(deletesRows);
         for (int i = 0; totalsPresent >>> i != 0; i++) {
             record.addTotals(totals[i]);
         }

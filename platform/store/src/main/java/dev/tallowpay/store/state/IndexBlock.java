@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -15,6 +16,7 @@ final class IndexBlock {
     static final int ENTRIES = 170;
 
     private static final int HIGH_POSITION_BITS = Long.SIZE - HASH_BITS;
+    private static final long POSITIONS = 1L << (HIGH_POSITION_BITS + Integer.SIZE);
     private static final int COUNT_AT = ENTRIES * ENTRY_BYTES;
     private static final int CHECKSUM_AT = COUNT_AT + Integer.BYTES;
 
@@ -29,7 +31,10 @@ final class IndexBlock {
         return (high << Integer.SIZE) | Integer.toUnsignedLong(blocks.getInt(entryAt + Long.BYTES));
     }
 
-    static void put(ByteBuffer blocks, int entryAt, long hash, long position) {
+    static void put(ByteBuffer blocks, int entryAt, long hash, long position) throws IOException {
+        if (position >= POSITIONS) {
+            throw new IOException("the journal has reached 16 TiB, which is all that one shard's indexes can address");
+        }
         blocks.putLong(entryAt, (hash << HIGH_POSITION_BITS) | (position >>> Integer.SIZE))
                 .putInt(entryAt + Long.BYTES, (int) position);
     }

@@ -64,7 +64,7 @@ final class Journal implements AutoCloseable {
                 // One read ends with its file or buffer, and then another begins.
                 long start = position;
                 byte[] bytes = bytesAt(start, (int) (until - start) + Frames.FIRST_READ_BYTES);
-                for (byte[] frame = Frames.frameAt(start, this::bytesAt, files); frame != null; ) {
+                for (byte[] frame = Frames.frameAt(start, this::bytesAt, files::pathAt); frame != null; ) {
                     visitor.accept(Fact.unpack(Frames.recordOf(frame), position), position);
                     position += Frames.sizeOf(frame);
                     frame = position < until ? Frames.intactAt(bytes, (int) (position - start), position) : null;

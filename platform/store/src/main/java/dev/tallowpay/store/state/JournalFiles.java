@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -46,24 +47,32 @@ final class JournalFiles implements AutoCloseable {
 
     /** Cuts off what a flush wrote that never took effect. */
     void open(long length) throws IOException {
-        long end = length;
-        for (String name : names.reversed()) {
-            StoredFile file = StoredFile.open(folder.resolve(name));
-            long first = firstPositionOf(name);
-            open.put(first, file);
-            if (file.channel().size() < end - first) {
+        for (Map.Entry<String, Long> each : bytesOf(names, length).entrySet()) {
+            StoredFile file = StoredFile.open(folder.resolve(each.getKey()));
+            open.put(firstPositionOf(each.getKey()), file);
+            if (file.channel().size() < each.getValue()) {
                 throw new DamageException(file.path(), "is shorter than it was written");
-            } else if (file.channel().size() > end - first) {
+            } else if (file.channel().size() > each.getValue()) {
                 try (FileChannel writable = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
-                    writable.truncate(end - first).force(true);
+                    writable.truncate(each.getValue()).force(true);
                 }
             }
-            end = first;
         }
     }
 
     List<String> names() {
         return names;
+    }
+
+    /** How much of a journal of this length each of its files holds. */
+    static Map<String, Long> bytesOf(List<String> names, long length) {
+        Map<String, Long> bytes = new HashMap<>();
+        long end = length;
+        for (String name : names.reversed()) {
+            bytes.put(name, end - firstPositionOf(name));
+            end = firstPositionOf(name);
+        }
+        return bytes;
     }
 
     /** No flush may be under way. */

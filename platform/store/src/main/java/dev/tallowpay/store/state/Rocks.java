@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -27,6 +28,7 @@ record Rocks(RocksDB db, Tuning tuning, Merger merger) implements AutoCloseable 
     }
 
     static Rocks open(Path folder, MemoryBudget memory, Mode mode) throws IOException {
+        requireListing(folder);
         Tuning tuning = new Tuning(memory);
         try {
             RocksDB db = openWithIncoming(folder, tuning.options(), mode);
@@ -34,6 +36,18 @@ record Rocks(RocksDB db, Tuning tuning, Merger merger) implements AutoCloseable 
         } catch (RocksDBException | IOException e) {
             tuning.close();
             throw new IOException("cannot open " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Without it RocksDB would begin an empty database, and delete the tables. */
+    private static void requireListing(Path folder) throws IOException {
+        Path current = folder.resolve("CURRENT");
+        if (Files.notExists(current) && Files.isDirectory(folder)) {
+            try (DirectoryStream<Path> tables = Files.newDirectoryStream(folder, "*.sst")) {
+                if (tables.iterator().hasNext()) {
+                    throw new DamageException(current, "is missing");
+                }
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine on RocksDB and an {@link Archive}. Any method throws {@link StorageException} if stored data is damaged. */
 public final class RocksStateMachine implements StateMachine {
@@ -47,18 +48,16 @@ public final class RocksStateMachine implements StateMachine {
     private final MemoryBudget budget;
     private final int hashBits;
     private final StateMetrics metrics;
-    private Opened opened;
+    private @Nullable Opened opened;
     private long appliedAtNanos = System.nanoTime();
-    private boolean closed;
 
-    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, int hashBits, PrometheusRegistry registry)
-            throws IOException {
+    /** It is not yet open. */
+    RocksStateMachine(Path root, ShardId id, MemoryBudget budget, int hashBits, PrometheusRegistry registry) {
         this.hashBits = hashBits;
         this.folder = new StateFolder(root);
         this.budget = budget;
         this.id = id;
         this.metrics = new StateMetrics(registry);
-        this.opened = openAt(folder.settle());
     }
 
     /**
@@ -68,6 +67,12 @@ public final class RocksStateMachine implements StateMachine {
      */
     public static StateMachine open(Path folder, int shard, int foundingShards, PrometheusRegistry registry)
             throws IOException {
+        StateMachine state = unopened(folder, shard, foundingShards, registry);
+        state.reopen();
+        return state;
+    }
+
+    public static StateMachine unopened(Path folder, int shard, int foundingShards, PrometheusRegistry registry) {
         MemoryBudget memory = MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
         return new RocksStateMachine(
                 folder, new ShardId(shard, new Placement(foundingShards)), memory, IndexBlock.HASH_BITS, registry);
@@ -80,8 +85,8 @@ public final class RocksStateMachine implements StateMachine {
             appliedAtNanos = System.nanoTime();
         }
         shard.beginEntry(index, term, logTimeMillis);
-        List<byte[]> answers = shard.write(commands, answer, opened.warmup()::poll);
-        opened.flusher().poll();
+        List<byte[]> answers = shard.write(commands, answer, opened().warmup()::poll);
+        opened().flusher().poll();
         return answers;
     }
 
@@ -93,16 +98,16 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public boolean maintain() {
         opened().flusher().poll();
-        opened.warmup().poll();
-        boolean hasRoom = opened.flusher().hasRoom();
+        opened().warmup().poll();
+        boolean hasRoom = opened().flusher().hasRoom();
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
         metrics.update(
-                opened.database().sizeBytes() + opened.archive().sizeBytes(),
-                opened.shard().backlogs(logTimeMillis),
+                opened().database().sizeBytes() + opened().archive().sizeBytes(),
+                opened().shard().backlogs(logTimeMillis),
                 hasRoom);
-        metrics.update(opened.shard().agreement());
-        metrics.warming(!opened.warmup().isOver());
+        metrics.update(opened().shard().agreement());
+        metrics.warming(!opened().warmup().isOver());
         return hasRoom;
     }
 
@@ -113,59 +118,70 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public long appliedIndex() {
-        return opened.shard().appliedIndex();
+        return opened == null ? 0 : opened.shard().appliedIndex();
     }
 
     @Override
     public long appliedTerm() {
-        return opened.shard().appliedTerm();
+        return opened().shard().appliedTerm();
     }
 
     @Override
     public long appliedTimeMillis() {
-        return opened.shard().appliedTimeMillis();
+        return opened().shard().appliedTimeMillis();
     }
 
     @Override
     public long durableIndex() {
-        return opened.flusher().durableIndex();
+        return opened().flusher().durableIndex();
     }
 
     @Override
     public List<Path> files() {
-        return Stream.concat(opened().database().files().stream(), opened.archive().files().stream())
+        return Stream.concat(opened().database().files().stream(), opened().archive().files().stream())
                 .toList();
+    }
+
+    @Override
+    public long journalBytesIn(Path file) {
+        return opened().archive().journalBytesIn(file);
+    }
+
+    @Override
+    public long indexOf(Path checkpoint) throws IOException {
+        try (Database database = Database.openReadOnly(checkpoint, budget);
+                Arena memory = Arena.ofConfined()) {
+            return Format.check(new Table(database, memory), id).getAppliedIndex();
+        } catch (StorageException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     @Override
     public long checkpoint(Path target) throws IOException {
         opened().flusher().flushAll();
-        opened.database().checkpoint(target);
-        opened.archive().checkpoint(target);
+        opened().database().checkpoint(target);
+        opened().archive().checkpoint(target);
         return appliedIndex();
     }
 
     @Override
     public void restore(Path checkpoint, BooleanSupplier mayWait) throws IOException {
-        Opened old = opened();
         // Opening would make an empty database of a folder that has none.
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {
             throw new IOException(checkpoint + " is not a checkpoint");
         }
         openAt(checkpoint).close();
         folder.replaceWith(checkpoint);
-        closed = true;
-        old.close();
-        opened = reopen(mayWait);
-        appliedAtNanos = System.nanoTime();
-        closed = false;
+        abandon();
+        reopen(mayWait);
     }
 
     /** The old state is gone and the new one has just been seen to open, so only the disk can be in the way. */
-    private Opened reopen(BooleanSupplier mayWait) {
-        while (true) {
+    private void reopen(BooleanSupplier mayWait) {
+        while (!isOpen()) {
             try {
-                return openAt(folder.settle());
+                reopen();
             } catch (IOException e) {
                 if (!mayWait.getAsBoolean()) {
                     throw new StorageException("stopped before the disk let a snapshot be opened", e);
@@ -177,15 +193,35 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public void close() {
-        if (closed) {
-            return;
+    public boolean isOpen() {
+        return opened != null;
+    }
+
+    @Override
+    public void abandon() {
+        Opened last = opened;
+        opened = null;
+        if (last != null) {
+            last.close();
         }
-        closed = true;
-        try (Opened last = opened) {
-            last.flusher().flushAll();
+    }
+
+    @Override
+    public void reopen() throws IOException {
+        opened = openAt(folder.settle());
+        appliedAtNanos = System.nanoTime();
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (opened != null) {
+                opened.flusher().flushAll();
+            }
         } catch (IOException e) {
             LOG.log(Level.WARNING, "Closed without a last flush; the log will make up for it: {0}", e.getMessage());
+        } finally {
+            abandon();
         }
     }
 
@@ -220,7 +256,7 @@ public final class RocksStateMachine implements StateMachine {
 
     /** A call into a closed RocksDB would crash the process. */
     private Opened opened() {
-        if (closed) {
+        if (opened == null) {
             throw new IllegalStateException("the state machine is closed");
         }
         return opened;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.Options;
@@ -17,6 +18,9 @@ public final class StateFiles {
     /** With a limit, opening a database reads only a few of its table files. */
     private static final int OPEN_FILES = 32;
 
+    /** How RocksDB's errors begin when the disk does not give the bytes of a file that is open. */
+    private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file sequentially)");
+
     private StateFiles() {}
 
     /** The flat folder that the state in {@code root} would open, which is what a checkpoint replaces. */
@@ -27,13 +31,31 @@ public final class StateFiles {
 
     /** Checks every block of a finished file against its checksum. A file that has none passes. */
     public static void verify(Path file) throws IOException {
+        verify(file, Files.size(file));
+    }
+
+    /** The same for a file in use. A journal's may be growing, and has {@link StateMachine#journalBytesIn so many} whole bytes. */
+    public static void verify(Path file, long journalBytes) throws IOException {
         String name = file.getFileName().toString();
         if (name.endsWith(JournalFiles.SUFFIX)) {
-            Frames.verify(file, JournalFiles.firstPositionOf(name));
+            Frames.verify(file, JournalFiles.firstPositionOf(name), journalBytes);
         } else if (name.endsWith(Run.SUFFIX)) {
             Run.verify(file);
         } else if (name.endsWith(".sst")) {
             verifyTable(file);
+        }
+    }
+
+    /** Like {@link #verify}, for a copy of a peer's file. What it can, it first mends from the state in {@code root}. */
+    public static void verifyOrMend(Path copy, Path root) throws IOException {
+        try {
+            verify(copy);
+        } catch (DamageException e) {
+            if (!copy.toString().endsWith(JournalFiles.SUFFIX)) {
+                throw e;
+            }
+            JournalMend.mend(copy, live(root));
+            verify(copy);
         }
     }
 
@@ -61,12 +83,22 @@ public final class StateFiles {
         }
     }
 
-    /** Whether a failure means that stored bytes are wrong, and not that the disk is full, locked or forbidden. */
+    /** Whether a failure means that stored bytes are wrong, missing or unreadable, and not that the disk is full, locked or forbidden. */
     public static boolean isDamage(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause -> cause instanceof DamageException
                         || (cause instanceof RocksDBException rocks
                                 && rocks.getStatus() != null
-                                && rocks.getStatus().getCode() == Status.Code.Corruption));
+                                && isDamage(rocks.getStatus())));
+    }
+
+    /** RocksDB's Java binding has no name for "path not found", the only other kind of I/O error that files give. */
+    private static boolean isDamage(Status status) {
+        return status.getCode() == Status.Code.Corruption
+                || (status.getCode() == Status.Code.IOError
+                        && (status.getSubCode() == Status.SubCode.Undefined
+                                || FAILED_READ
+                                        .matcher(String.valueOf(status.getState()))
+                                        .lookingAt()));
     }
 }

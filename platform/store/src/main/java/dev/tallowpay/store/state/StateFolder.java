@@ -12,8 +12,9 @@ record StateFolder(Path root) {
     Path settle() throws IOException {
         Files.createDirectories(root);
         Path live = root.resolve("db");
-        if (Files.exists(replacement())) {
+        if (!Files.notExists(replacement())) {
             // The replacement must be sure to outlive a power loss before the old state goes.
+            Folders.sync(replacement());
             Folders.sync(root);
             Folders.delete(live);
             Files.move(replacement(), live, StandardCopyOption.ATOMIC_MOVE);

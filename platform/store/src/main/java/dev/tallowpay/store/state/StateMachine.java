@@ -75,6 +75,9 @@ public interface StateMachine extends AutoCloseable {
     /** The finished files that hold the state now, for {@link StateFiles#verify}. Any may be deleted later. */
     List<Path> files();
 
+    /** How many bytes of one of those are finished, if it is the journal's. */
+    long journalBytesIn(Path file);
+
     /**
      * Writes the state into a new folder on the same file system, as a flat set of files, most of them
      * hard links. It blocks until everything applied is flushed.
@@ -82,6 +85,9 @@ public interface StateMachine extends AutoCloseable {
      * @return the index that the checkpoint holds, which is the applied index
      */
     long checkpoint(Path folder) throws IOException;
+
+    /** The last entry that a checkpoint holds. */
+    long indexOf(Path checkpoint) throws IOException;
 
     /**
      * Replaces the state with a checkpoint, taking over its folder, which must be on the same file
@@ -91,6 +97,15 @@ public interface StateMachine extends AutoCloseable {
      * @throws IOException if the checkpoint cannot be opened, as on a full disk; the old state stays in use
      */
     void restore(Path folder, BooleanSupplier mayWait) throws IOException;
+
+    /** A state that is not open can only be reopened or replaced. */
+    boolean isOpen();
+
+    /** Forgets what is not durable, as a crash would, and releases the folder. */
+    void abandon();
+
+    /** Opens a state that is not open. */
+    void reopen() throws IOException;
 
     /** Makes everything applied durable, if the disk allows, and releases the folder. */
     @Override

@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -29,10 +30,21 @@ record StoredFile(Path path, FileChannel channel) implements AutoCloseable {
     /** Fills the buffer as far as the file goes, and flips it. */
     ByteBuffer read(ByteBuffer into, long offset) throws IOException {
         int read = 0;
-        while (into.hasRemaining() && read >= 0) {
-            read = channel.read(into, offset + into.position());
+        try {
+            while (into.hasRemaining() && read >= 0) {
+                read = channel.read(into, offset + into.position());
+            }
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new DamageException(path, e);
         }
         return into.flip();
+    }
+
+    /** With zeros beyond the file's end. */
+    byte[] bytesAt(long offset, int count) throws IOException {
+        return read(ByteBuffer.allocate(count), offset).array();
     }
 
     @Override

@@ -30,6 +30,11 @@ final class SyncedOutput implements AutoCloseable {
         }
     }
 
+    void writeAt(long place, ByteBuffer bytes) throws IOException {
+        offset = place;
+        write(bytes);
+    }
+
     void sync() throws IOException {
         channel.force(false);
         unsynced = 0;

@@ -26,4 +26,16 @@ class DataFolderTest {
 
         assertThat(folder.lineage()).isEqualTo(history);
     }
+
+    @Test
+    void settingDataAsideAgainDeletesNeitherCopy(@TempDir Path dir) throws IOException {
+        DataFolder folder = new DataFolder(dir, Seat.of(1, 0));
+        for (String age : new String[] {"older", "newer"}) {
+            Files.writeString(Files.createDirectory(folder.log()).resolve("segment"), age);
+            folder.setAside();
+        }
+
+        assertThat(folder.damaged().resolve("log/segment")).hasContent("older");
+        assertThat(folder.damaged().resolve("log.2/segment")).hasContent("newer");
+    }
 }

@@ -28,24 +28,29 @@ class FramesTest {
     }
 
     @Test
-    void aGrowingFileMayEndAnywhere(@TempDir Path folder) throws IOException {
+    void aGrowingFileMayEndAnywhereAfterItsFinishedPartButNotWithin(@TempDir Path folder) throws IOException {
         byte[] whole = journal();
+        int finished = whole.length / FRAMES * (FRAMES - 2);
         for (int length = 0; length <= whole.length; length++) {
             Path file = Files.write(folder.resolve("cut"), Arrays.copyOf(whole, length));
-
-            assertThatCode(() -> Frames.verify(file, 0)).doesNotThrowAnyException();
+            if (length < finished) {
+                assertThatThrownBy(() -> Frames.verify(file, 0, finished)).isInstanceOf(DamageException.class);
+            } else {
+                assertThatCode(() -> Frames.verify(file, 0, finished)).doesNotThrowAnyException();
+            }
         }
     }
 
     @Test
-    void everyFlippedBitBeforeTheLastFrameIsFoundThoughItLengthensAFramePastTheEnd(@TempDir Path folder)
-            throws IOException {
-        for (int bit = 0; bit < journal().length / FRAMES * (FRAMES - 1) * Byte.SIZE; bit++) {
+    void everyFlippedBitIsFoundThoughItLengthensAFramePastTheEnd(@TempDir Path folder) throws IOException {
+        for (int bit = 0; bit < journal().length * Byte.SIZE; bit++) {
             byte[] damaged = journal();
             damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
             Path file = Files.write(folder.resolve("damaged"), damaged);
 
-            assertThatThrownBy(() -> Frames.verify(file, 0)).as("bit %d", bit).isInstanceOf(DamageException.class);
+            assertThatThrownBy(() -> Frames.verify(file, 0, damaged.length))
+                    .as("bit %d", bit)
+                    .isInstanceOf(DamageException.class);
         }
     }
 }

@@ -8,9 +8,11 @@ import static dev.tallowpay.store.state.Build.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Row;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,28 @@ class LongScanTest {
 
             assertThat(rows.stream().map(row -> Map.entry(row.getName(), row.getNumber())))
                     .containsExactlyElementsOf(expected.entrySet());
+        }
+    }
+
+    /** Allocation stands for work, since every deleted row that is passed over is copied. */
+    @Test
+    void rowsThatWereDeletedCostAScanOfAFullCartNothing(@TempDir Path folder) throws IOException {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        String name = "x".repeat(250);
+        try (Replica replica = new Replica(folder, 0, 1)) {
+            for (int line = 0; line < 3_000; line++) {
+                if (line >= 100) {
+                    replica.decide(transaction("shopper:a", applying(delete(name + (line - 100)))));
+                }
+                replica.decide(transaction("shopper:a", applying(put(name + line, ByteString.EMPTY, 1, false))));
+            }
+            assertThat(replica.find("shopper:a", scan("", "", 200)).getRowsList())
+                    .hasSize(100);
+
+            long before = threads.getCurrentThreadAllocatedBytes();
+            replica.find("shopper:a", scan("", "", 200));
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1 << 20);
         }
     }
 }

@@ -117,7 +117,9 @@ final class Replica implements AutoCloseable {
 
     private StateMachine open() throws IOException {
         metrics = new PrometheusRegistry();
-        return new RocksStateMachine(folder, id, memory, hashBits, metrics);
+        StateMachine opened = new RocksStateMachine(folder, id, memory, hashBits, metrics);
+        opened.reopen();
+        return opened;
     }
 
     static StoreResponse response(byte[] answer) {

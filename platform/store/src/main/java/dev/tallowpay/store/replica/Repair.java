@@ -1,0 +1,82 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * What a replica does about a damaged state. It asks its peers in turn for theirs. But they may all be damaged, each
+ * elsewhere, or the failure may have passed, so it also keeps its own state going. Use it on the loop.
+ */
+final class Repair {
+    private static final long REOPEN_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
+    /** Transfers that keep failing would otherwise take all that the disks and the link can do. */
+    private static final long LONGEST_REST_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private static final long FIRST_REST_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final int self;
+    private final Raft raft;
+    private final Storage log;
+    private final Applier applier;
+    private final Snapshots snapshots;
+    private final Delivery delivery;
+    private final Executor loop;
+
+    private long reopenAt;
+    private long fetchAt;
+    private long restNanos = FIRST_REST_NANOS;
+    private int attempts;
+
+    Repair(
+            int self,
+            Raft raft,
+            Storage log,
+            Applier applier,
+            Snapshots snapshots,
+            Delivery delivery,
+            Executor loop,
+            long now) {
+        this.self = self;
+        this.raft = raft;
+        this.log = log;
+        this.applier = applier;
+        this.snapshots = snapshots;
+        this.delivery = delivery;
+        this.loop = loop;
+        reopenAt = now;
+        fetchAt = now;
+    }
+
+    /** A damaged leader hands over first, if any follower is better off. */
+    void tick(long now) {
+        if (!applier.damaged()) {
+            attempts = 0;
+            restNanos = FIRST_REST_NANOS;
+            fetchAt = now;
+        } else if (raft.following().isPresent()) {
+            fetch(raft.following().getAsInt(), now);
+            if (applier.torn() && now - reopenAt >= 0) {
+                reopenAt = now + REOPEN_EVERY_NANOS;
+                applier.reopen(
+                        log.base().index(),
+                        raft.commitIndex(),
+                        position -> loop.execute(() -> delivery.restartAfter(position.index())));
+            }
+        }
+    }
+
+    private void fetch(int leader, long now) {
+        if (snapshots.fetching()) {
+            fetchAt = now + restNanos;
+        } else if (now - fetchAt >= 0) {
+            List<Integer> others = raft.membership().voters().stream()
+                    .filter(voter -> voter != leader && voter != self)
+                    .toList();
+            snapshots.fetchFrom(attempts++ % 2 == 0 || others.isEmpty() ? leader : others.getFirst());
+            restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.AMPLE;
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.state.Mishaps;
+import dev.tallowpay.store.state.StateFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All three states are damaged at once, so none can simply be replaced by a sound one. */
+@Timeout(180)
+class RepairTest {
+    private static final int WRITES = 60;
+
+    private final TestShard shard;
+
+    RepairTest(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void aReadThatFailsOnceInTheSameEntryEverywhereCostsOnlyTime() {
+        shard.ask(increment("before"));
+        eventually().until(this::allHaveApplied);
+        for (TestReplica replica : shard.replicas()) {
+            AtomicBoolean failed = new AtomicBoolean();
+            replica.beforeState = method -> {
+                if (method.equals("apply") && !failed.getAndSet(true)) {
+                    throw Mishaps.failedRead();
+                }
+            };
+        }
+
+        shard.leader().call(increment("during"), AMPLE).join();
+
+        assertThat(shard.count()).isEqualTo(2);
+        eventually().until(() -> damaged() == 0);
+        shard.ask(increment("after"));
+        assertThat(shard.count()).isEqualTo(3);
+    }
+
+    /** The leader's file cannot be mended from another replica's, so the followers must turn to each other. */
+    @Test
+    void badBlocksInTwoJournalsAndATableAreMendedFromTheGoodCopies() throws IOException {
+        for (int i = 0; i < WRITES; i++) {
+            shard.ask(increment("k" + i));
+        }
+        eventually().until(this::allHaveApplied);
+        List.copyOf(shard.replicas()).forEach(TestReplica::stop);
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        TestReplica leader = shard.leader();
+        List<TestReplica> followers = shard.others(leader);
+        AtomicBoolean allFound = new AtomicBoolean();
+        // Each finds its damage by itself, and is given no sound state before the others have too.
+        shard.replicas()
+                .forEach(replica -> replica.beforeState = method -> {
+                    if (method.equals("checkpoint") && !allFound.get()) {
+                        throw new IOException("not yet");
+                    }
+                });
+
+        Mishaps.flipABit(file(leader, ".sst"), 0.2);
+        Mishaps.flipABit(file(followers.getFirst(), ".journal"), 0.3);
+        Mishaps.flipABit(file(followers.getLast(), ".journal"), 0.6);
+        eventually().until(() -> damaged() == 3);
+        allFound.set(true);
+
+        eventually().until(() -> damaged() == 0);
+        assertThat(shard.count()).isEqualTo(WRITES);
+        shard.replicas().forEach(TestReplica::stop);
+        for (TestReplica replica : shard.replicas()) {
+            StateFiles.verify(file(replica, ".journal"));
+            StateFiles.verify(file(replica, ".sst"));
+        }
+    }
+
+    private Path file(TestReplica replica, String suffix) throws IOException {
+        return Mishaps.largest(shard.dataDir(replica.self()).resolve("state/db"), suffix);
+    }
+
+    private boolean allHaveApplied() {
+        Object commit = shard.leader().status("commit");
+        return shard.replicas().stream()
+                .allMatch(replica -> replica.status("applied").equals(commit));
+    }
+
+    private long damaged() {
+        return shard.replicas().stream()
+                .filter(replica -> (boolean) replica.status("damaged"))
+                .count();
+    }
+}

@@ -44,8 +44,8 @@ public interface Arrival {
     Deadline deadline();
 
     /**
-     * Whether the request settles the fate of an earlier one. Its caller has no other way to learn that,
-     * so it is neither taken for a retry nor sent to the back of the book, unless it counts its attempts.
+     * Whether the request settles the fate of an earlier one, whose {@link #intention} must be the complement of its own.
+     * If that fate may be unknown to the caller, its retries go ahead of others, and not to the back of the book.
      */
     default boolean endsDoubt() {
         return false;

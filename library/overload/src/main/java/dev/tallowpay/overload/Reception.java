@@ -22,8 +22,12 @@ public final class Reception {
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final long SHORTEST_HINT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A key in doubt is to be closed within 15 s of a fault's end, and its first slot may be lost. */
+    private static final long URGENT_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
     private final Clock clock;
     private final RefusedKeys refused;
+    private final Doubts doubts;
     private final TicketOffice tickets;
     private final SurgeHold hold;
     private final Witnesses witnesses = new Witnesses();
@@ -31,21 +35,27 @@ public final class Reception {
     /** With no first attempts there is no budget, yet the callers who are left must be able to finish. */
     private final Trickle whenDeserted;
 
+    private int servers;
     private RetryPermits permits;
 
     /** For one of so many servers that callers move between. */
     public Reception(Clock clock, RefusedKeys refused, TicketOffice tickets, SurgeHold hold, int servers) {
         this.clock = clock;
         this.refused = refused;
+        this.doubts = new Doubts(refused);
         this.tickets = tickets;
         this.hold = hold;
+        this.servers = servers;
         this.permits = new RetryPermits(clock, servers);
         this.whenDeserted = new Trickle(4, 16, clock.nanos());
     }
 
     /** Servers may have been added or removed. */
     public void resize(int servers) {
-        permits = new RetryPermits(clock, servers);
+        if (servers != this.servers) {
+            this.servers = servers;
+            permits = new RetryPermits(clock, servers);
+        }
     }
 
     /** Call it for every attempt, also for one that has expired. */
@@ -110,6 +120,9 @@ public final class Reception {
     }
 
     private Visit kindOf(Arrival attempt, TrafficClass traffic) {
+        if (attempt.endsDoubt() && refused.contains(attempt.intention())) {
+            return keepsAppointment(attempt, traffic) || doubts.urgent(attempt) ? Visit.BOOKED : Visit.WALK_IN;
+        }
         if (attempt.number() == 0 && attempt.endsDoubt()) {
             return Visit.FIRST;
         }
@@ -128,7 +141,7 @@ public final class Reception {
 
     /** The same read may well be asked twice, so there a caller's word that it is new is taken. */
     private static boolean remembers(Arrival attempt) {
-        return attempt.keyed() || attempt.number() == 0;
+        return attempt.keyed() || attempt.endsDoubt() || attempt.number() == 0;
     }
 
     private static boolean unmarkedRead(Arrival attempt) {
@@ -187,7 +200,8 @@ public final class Reception {
                 : releasesSpare(traffic)) {
             return Entry.ADMITTED;
         }
-        return traffic.abandoned() || (traffic.deserted() && whenDeserted.tryTake(clock.nanos()))
+        return traffic.abandoned()
+                        || (traffic.deserted() && (doubts.urgent(attempt) || whenDeserted.tryTake(clock.nanos())))
                 ? Entry.AS_PROBE
                 : Entry.REFUSED;
     }
@@ -216,12 +230,22 @@ public final class Reception {
         }
     }
 
+    /** For a write that may yet take effect. */
+    public void leftInDoubt(Arrival write) {
+        doubts.note(write, bringsTickets(write));
+    }
+
+    private static boolean bringsTickets(Arrival attempt) {
+        return attempt.number() > 0 && attempt.patienceNanos() > 0;
+    }
+
     /** For an attempt that ends without an answer. */
     public Hint seeOff(Arrival attempt, Visit visit, TrafficClass traffic) {
-        if (attempt.number() == 0 && attempt.endsDoubt()) {
-            return new Hint(SHORTEST_HINT_NANOS, null);
-        }
         long intention = attempt.intention();
+        if (attempt.number() == 0 && attempt.endsDoubt()) {
+            refused.add(intention, OptionalLong.empty());
+            return unbooked(intention, 0);
+        }
         if (unmarkedRead(attempt)) {
             traffic.polls().leftUnanswered(visit == Visit.FIRST, clock.nanos());
         }
@@ -239,21 +263,28 @@ public final class Reception {
         troubled(attempt, visit, traffic);
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
+        boolean metSilence = attempt.number() > 1 && attempt.ticket() == null && !refused.contains(intention);
+        if (attempt.keyed() && (gone || metSilence)) {
+            leftInDoubt(attempt);
+        }
         boolean unfounded = onlyItsWord(attempt, visit) && !(hold.mayHaveLostCallers() && believed(attempt, visit));
         OptionalLong slot = gone || unfounded
                 ? OptionalLong.empty()
                 : traffic.book(attempt, visit, hold.invitingPart(), patienceLeft(attempt));
         if (remembers(attempt)) {
-            refused.add(intention, slot, attempt.number() > 0 && attempt.patienceNanos() > 0);
+            refused.add(intention, slot, bringsTickets(attempt));
         }
         return slot.isPresent()
                 ? booked(intention, slot.getAsLong())
-                : unbooked(intention, traffic.account(attempt).backlogNanos());
+                : unbooked(
+                        intention,
+                        doubts.urgent(attempt) ? 0 : traffic.account(attempt).backlogNanos());
     }
 
     private long patienceLeft(Arrival attempt) {
         long patience = attempt.patienceNanos() > 0 ? attempt.patienceNanos() : USUAL_PATIENCE_NANOS;
-        return patience - (clock.nanos() - attempt.arrivedAt());
+        return (doubts.urgent(attempt) ? Math.min(patience, URGENT_PATIENCE_NANOS) : patience)
+                - (clock.nanos() - attempt.arrivedAt());
     }
 
     private Hint booked(long intention, long waitNanos) {

@@ -63,8 +63,7 @@ final class Catalog {
         int shards = node.roster().shards();
         for (int shard = shelves.size(); shard < shards; shard++) {
             Coverage coverage = new Coverage(shard, routing);
-            PriceCopy copy =
-                    new PriceCopy(node.loop().roughClock(), coverage, settings.tableBytes() / shards, settings.salt());
+            PriceCopy copy = new PriceCopy(node.loop(), coverage, settings.tableBytes() / shards, settings.salt());
             shelves.add(new Shelf(
                     copy,
                     new PriceFeed(node.loop(), store, shard, copy),

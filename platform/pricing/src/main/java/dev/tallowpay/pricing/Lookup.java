@@ -4,6 +4,7 @@ import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Loop;
 import java.time.Duration;
 
 /** The result of asking for some products' prices. */
@@ -23,8 +24,8 @@ sealed interface Lookup {
         /** Pricing stops earlier, to leave a checkout time to reach the store. */
         private static final Duration MAX_AGE = Duration.ofSeconds(25);
 
-        static boolean tooOld(long asOf, long now) {
-            return now - asOf > MAX_AGE.toNanos();
+        static boolean tooOld(long asOf, Loop loop) {
+            return loop.roughClock().nanos() - asOf > MAX_AGE.toNanos() || loop.missedTimeSince(asOf);
         }
 
         /** A write at these prices must reach the log by then, whatever its caller's deadline. */

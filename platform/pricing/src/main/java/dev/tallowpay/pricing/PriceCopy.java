@@ -3,6 +3,7 @@ package dev.tallowpay.pricing;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Change;
 import dev.tallowpay.store.api.Changes;
@@ -25,6 +26,7 @@ final class PriceCopy {
     private static final Duration CURRENT = Duration.ofSeconds(1);
     private static final long NOWHERE = -1;
 
+    private final Loop loop;
     private final Clock clock;
     private final Coverage coverage;
     private final PriceTable table;
@@ -33,15 +35,16 @@ final class PriceCopy {
     private String prefetchedThrough = "";
     private boolean prefetchedAll;
 
-    PriceCopy(Clock clock, Coverage coverage, long maxBytes, byte[] salt) {
+    PriceCopy(Loop loop, Coverage coverage, long maxBytes, byte[] salt) {
         this.coverage = coverage;
-        this.clock = clock;
+        this.loop = loop;
+        clock = loop.roughClock();
         table = new PriceTable(maxBytes, salt);
     }
 
     /** Null if any is missing, or the copy is too old to use. */
     Lookup.@Nullable Prices find(BasketView basket, int slot) {
-        if (!coverage.includes(slot) || Lookup.Prices.tooOld(asOf, clock.nanos())) {
+        if (!coverage.includes(slot) || Lookup.Prices.tooOld(asOf, loop)) {
             return null;
         }
         long[] prices = new long[basket.lines().size()];

@@ -157,7 +157,7 @@ final class ReadThrough {
     }
 
     private Lookup lookUp(List<String> products, Map<String, Long> found, long sentAt) {
-        if (Lookup.Prices.tooOld(sentAt, loop.nanos())) {
+        if (Lookup.Prices.tooOld(sentAt, loop)) {
             return new Lookup.Failed(shard, Cause.EXPIRED);
         }
         long[] prices = new long[products.size()];

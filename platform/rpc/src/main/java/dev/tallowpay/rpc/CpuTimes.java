@@ -1,7 +1,6 @@
 package dev.tallowpay.rpc;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -18,7 +17,7 @@ record CpuTimes(long atNanos, long wantedNanos, long idleNanos) {
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     /** Takes about 0.1 ms. */
-    static CpuTimes read(long now) {
+    static CpuTimes read(long now) throws IOException {
         String[] thread = lines("/proc/thread-self/schedstat").getFirst().split(" ", -1);
         return new CpuTimes(
                 now,
@@ -54,11 +53,7 @@ record CpuTimes(long atNanos, long wantedNanos, long idleNanos) {
         return ticks * NANOS_PER_TICK / Math.max(1, counted);
     }
 
-    private static List<String> lines(String file) {
-        try {
-            return Files.readAllLines(Path.of(file));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static List<String> lines(String file) throws IOException {
+        return Files.readAllLines(Path.of(file));
     }
 }

@@ -21,6 +21,11 @@ public interface Loop extends Clock, Executor {
         return this;
     }
 
+    /** Whether more time may have passed since that instant than {@link #nanos} shows, as when the machine was suspended. */
+    default boolean missedTimeSince(long instant) {
+        return false;
+    }
+
     void after(Duration delay, Runnable task);
 
     /** Runs the task with at least {@code period} between runs; it does not catch up after a pause. */

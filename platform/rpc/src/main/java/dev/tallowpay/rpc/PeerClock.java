@@ -8,6 +8,7 @@ import java.time.Duration;
  * <p>A stamp is always made before it is read, so {@code stamp - readAt} is never more than the true
  * offset between the clocks. The largest such difference is therefore a safe translation: a deadline
  * can reach the peer a little early, but never late. Pauses and queues only make poorer samples.
+ * The way out bounds the offset from above, which shows when the peer's clock has stood still.
  *
  * <p>The same stamps measure queueing: whatever a frame took beyond the quickest recent one.
  */
@@ -31,7 +32,8 @@ final class PeerClock {
 
     /** Learns from one round trip, and returns how long the reply waited on its way back. */
     long observe(long sentAt, long peerReceivedAt, long peerSentAt, long now) {
-        if (peerSentAt - now - offsetAt(now) > 0) {
+        boolean disproved = offsetAt(now) - (peerReceivedAt - sentAt) > 0;
+        if (disproved || peerSentAt - now - offsetAt(now) > 0) {
             offset = peerSentAt - now;
             offsetAt = now;
         }

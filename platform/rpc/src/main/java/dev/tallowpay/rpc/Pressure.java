@@ -1,11 +1,16 @@
 package dev.tallowpay.rpc;
 
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How short a loop is of CPU, from 0 to 1. Batching buys CPU with latency, so it follows this: while the loop and its
  * machine have CPU to spare, nothing waits. Batching in turn lowers it, and the two settle where there is just enough
  * slack. journal/batching.md has the measurements.
  */
 final class Pressure {
+    private static final System.Logger LOG = System.getLogger(Pressure.class.getName());
     private static final long PERIOD_NANOS = 100_000_000;
 
     /** The busy shares between which pressure rises from 0 to 1. */
@@ -25,11 +30,18 @@ final class Pressure {
 
     private static final double FALL = 0.15;
 
-    private CpuTimes last;
+    interface Source {
+        CpuTimes read(long now) throws IOException;
+    }
+
+    private final Source source;
+    private @Nullable CpuTimes previous;
+    private long sampledAt;
     private double level;
 
-    Pressure(CpuTimes first) {
-        last = first;
+    Pressure(Source source, long now) {
+        this.source = source;
+        sample(now);
     }
 
     double level() {
@@ -37,15 +49,28 @@ final class Pressure {
     }
 
     boolean due(long now) {
-        return now - last.atNanos() >= PERIOD_NANOS;
+        return now - sampledAt >= PERIOD_NANOS;
     }
 
-    void update(CpuTimes now) {
+    /** The level only tunes batching, so it stays as it is while the process can open no file. */
+    void sample(long now) {
+        sampledAt = now;
+        try {
+            CpuTimes reading = source.read(now);
+            if (previous != null) {
+                update(previous, reading);
+            }
+            previous = reading;
+        } catch (IOException e) {
+            LOG.log(Level.DEBUG, "cannot read the use of the CPUs", e);
+        }
+    }
+
+    private void update(CpuTimes last, CpuTimes now) {
         double elapsed = now.atNanos() - last.atNanos();
         double reading = Math.max(
                 LOOP.at((now.wantedNanos() - last.wantedNanos()) / elapsed),
                 MACHINE.at(1 - (now.idleNanos() - last.idleNanos()) / elapsed));
         level += (reading - level) * (reading > level ? RISE : FALL);
-        last = now;
     }
 }

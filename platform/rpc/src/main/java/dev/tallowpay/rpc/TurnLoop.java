@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ final class TurnLoop implements Loop {
     private long longestSleepNanos = UNTIL_WOKEN;
     private long previousPoll = System.nanoTime();
     private double pressure = 1;
+    private final Suspensions suspensions = new Suspensions(this, InstantSource.system());
 
     TurnLoop(String name, Duration turnPause) {
         leastPauseNanos = turnPause.toNanos();
@@ -59,7 +61,7 @@ final class TurnLoop implements Loop {
 
     private void run() {
         // A topology that asks for long pauses has many nodes to a core, and watching would only add to that.
-        Pressure gauge = leastPauseNanos < BUSY_PAUSE_NANOS ? new Pressure(CpuTimes.read(nanos())) : null;
+        Pressure gauge = leastPauseNanos < BUSY_PAUSE_NANOS ? new Pressure(CpuTimes::read, nanos()) : null;
         while (!netty.isTerminated()) {
             long poll = nanos();
             roughClock.expire();
@@ -70,7 +72,7 @@ final class TurnLoop implements Loop {
             }
             previousPoll = poll;
             if (gauge != null && wrote && gauge.due(poll)) {
-                gauge.update(CpuTimes.read(nanos()));
+                gauge.sample(nanos());
                 pressure = gauge.level();
             }
             long pause = poll + Math.max(leastPauseNanos, (long) (pressure * BUSY_PAUSE_NANOS)) - nanos();
@@ -102,6 +104,11 @@ final class TurnLoop implements Loop {
     @Override
     public RoughClock roughClock() {
         return roughClock;
+    }
+
+    @Override
+    public boolean missedTimeSince(long instant) {
+        return suspensions.anySince(instant);
     }
 
     @Override

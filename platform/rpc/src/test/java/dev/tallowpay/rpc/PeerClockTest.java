@@ -30,6 +30,19 @@ class PeerClockTest {
         }
     }
 
+    @Property(seed = "22")
+    void oneRoundTripCorrectsForTimeThatThePeersClockLeftOut(
+            @ForAll long offset, @ForAll @IntRange(min = 5, max = 100_000) int lostMillis) {
+        var clock = new PeerClock(0, offset + MILLI, 2 * MILLI);
+        long later = offset - lostMillis * MILLI;
+        long sentAt = (lostMillis + 10) * MILLI;
+        long now = sentAt + 2 * MILLI;
+
+        clock.observe(sentAt, later + sentAt + MILLI, later + sentAt + MILLI, now);
+
+        assertThat(later + now - clock.noLaterThan(now)).isBetween(0L, 2 * MILLI);
+    }
+
     private static long delay(SplittableRandom random) {
         return random.nextInt(20) == 0 ? 4000 * MILLI : random.nextLong(10_000, MILLI);
     }

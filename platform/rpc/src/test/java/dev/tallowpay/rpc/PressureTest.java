@@ -2,6 +2,7 @@ package dev.tallowpay.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,8 @@ class PressureTest {
     private static final long STEP_NANOS = 100_000_000;
 
     private CpuTimes times = new CpuTimes(0, 0, 0);
-    private final Pressure pressure = new Pressure(times);
+    private boolean outOfDescriptors;
+    private final Pressure pressure = new Pressure(_ -> read(), 0);
 
     @Test
     void thereIsNoneWhileTheLoopAndTheMachineHaveCpuToSpare() {
@@ -38,13 +40,31 @@ class PressureTest {
         assertThat(CpuTimes.idleNanos(stat, allowed)).isEqualTo(1_000_000_000);
     }
 
+    @Test
+    void itStaysAsItIsWhileNoFileCanBeOpened() {
+        double before = after(10, 1, 0.1);
+        outOfDescriptors = true;
+        assertThat(after(10, 0.1, 0.1)).isEqualTo(before);
+        assertThat(pressure.due(times.atNanos())).isFalse();
+
+        outOfDescriptors = false;
+        assertThat(after(30, 0.1, 0.1)).isLessThan(0.05);
+    }
+
+    private CpuTimes read() throws IOException {
+        if (outOfDescriptors) {
+            throw new IOException("Too many open files");
+        }
+        return times;
+    }
+
     private double after(int steps, double loopBusy, double machineBusy) {
         for (int i = 0; i < steps; i++) {
             times = new CpuTimes(
                     times.atNanos() + STEP_NANOS,
                     times.wantedNanos() + (long) (loopBusy * STEP_NANOS),
                     times.idleNanos() + (long) ((1 - machineBusy) * STEP_NANOS));
-            pressure.update(times);
+            pressure.sample(times.atNanos());
         }
         return pressure.level();
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest extends Shop {
@@ -66,6 +67,16 @@ class CatalogTest extends Shop {
         World.answer(world.attempt(1, Calls.setPrice(merchant, "p", "tea", 120)));
         world.time.pass(Duration.ofSeconds(31));
         node.thaw();
+
+        assertThat(teaPrice()).isEqualTo(120);
+    }
+
+    @Test
+    void aCopyFromBeforeASuspensionIsNotUsedHoweverYoungItSeems() {
+        teaPrice();
+        World.answer(world.attempt(1, Calls.setPrice(merchant, "p", "tea", 120)));
+        Host node = world.pricing.getFirst().host();
+        node.wokeAt = OptionalLong.of(node.nanos());
 
         assertThat(teaPrice()).isEqualTo(120);
     }

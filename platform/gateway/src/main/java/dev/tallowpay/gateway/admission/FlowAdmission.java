@@ -211,7 +211,12 @@ final class FlowAdmission implements Backlog.Outlet {
             }
             switch (reply) {
                 case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
-                case Reply.Unknown _ -> seeOff(job.head(), job.visit(), reply, job.done());
+                case Reply.Unknown _ -> {
+                    if (job.head().keyed()) {
+                        reception.leftInDoubt(job.head());
+                    }
+                    seeOff(job.head(), job.visit(), reply, job.done());
+                }
                 case Reply.Refused(Cause cause) -> refused(cause);
             }
         }

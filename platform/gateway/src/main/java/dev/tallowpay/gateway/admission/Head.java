@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What is known of an {@link Attempt} once its caller is authenticated, and before its body is parsed. Its hashes are the
  * same on every gateway.
  *
- * @param intention a hash of the caller and the key; for a request without a key, of the caller and all that it asks
+ * @param intention a hash of the caller and the key, and for a close its complement; for any other request, of the caller and all that it asks
  * @param caller a hash of the token's subject
  * @param arrivedAt the earliest moment at which all of the request could have reached this machine
  */

@@ -67,9 +67,7 @@ final class AttemptReader {
         Head head = new Head(
                 route.flow,
                 placement.get().shardOf(subject),
-                key != null
-                        ? Hashes.extend(caller, key)
-                        : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body()),
+                intention(inbound, target, caller, key),
                 route.keyed,
                 route == Route.CLOSE_KEY,
                 caller,
@@ -79,6 +77,15 @@ final class AttemptReader {
                 AttemptHeaders.patienceNanos(inbound),
                 AttemptHeaders.ticket(inbound));
         return new Opened(inbound, target, subject, key, head);
+    }
+
+    private static long intention(Inbound inbound, Target target, long caller, @Nullable String key) throws BadRequest {
+        if (target.route() == Route.CLOSE_KEY) {
+            return ~Hashes.extend(caller, Operations.keyIn(target));
+        }
+        return key != null
+                ? Hashes.extend(caller, key)
+                : Hashes.extend(Hashes.extend(~caller, inbound.target()), inbound.body());
     }
 
     Attempt read(Opened opened, String requestId) throws BadRequest {

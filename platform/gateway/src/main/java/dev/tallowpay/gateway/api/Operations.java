@@ -156,7 +156,7 @@ final class Operations {
         return Page.newBuilder().setAfter(position).setLimit((int) Math.min(size, Integer.MAX_VALUE));
     }
 
-    private static String keyIn(Target target) throws BadRequest {
+    static String keyIn(Target target) throws BadRequest {
         String text = target.segment(0);
         if (text.startsWith(" ") || text.endsWith(" ")) {
             // Either guess could tell a caller who has paid that its key was never used.

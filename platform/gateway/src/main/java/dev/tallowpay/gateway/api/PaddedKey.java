@@ -46,7 +46,7 @@ final class PaddedKey {
         return new Head(
                 Route.LOOK_UP_KEY.flow,
                 write.shard(),
-                ~write.intention(),
+                Hashes.extend(write.intention(), Route.LOOK_UP_KEY.template),
                 false,
                 false,
                 write.caller(),

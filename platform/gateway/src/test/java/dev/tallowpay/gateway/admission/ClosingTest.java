@@ -1,0 +1,118 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A 4 s stall, after which keys in doubt must close within 15 s, and no crowd of closes may pass the bound. */
+class ClosingTest {
+    private static final int PER_SECOND = 1_200;
+    private static final long STALL_ENDS = 24 * SECOND;
+
+    private final SplittableRandom random = new SplittableRandom(7);
+    private final Windows organic = new Windows();
+    private final List<Long> doubtsEndedAt = new ArrayList<>();
+    private int doubts;
+    private int closes;
+    private int closed;
+
+    @ParameterizedTest
+    @CsvSource({"false,true,1", "false,true,3", "false,false,1", "true,false,1", "true,false,3", "true,true,1"})
+    void doubtEndsInTimeAndTheBoundHolds(boolean marked, boolean closeWhenRefused, int gateways) {
+        var bench = new EdgeBench(gateways);
+        var backend = new Backend(bench, 1, 4 * PER_SECOND);
+        bench.pricing = backend;
+        bench.guardRoutes();
+        backend.freeze(1, 20, 24);
+        var shoppers = new Shoppers(bench, gateways, marked, closeWhenRefused);
+        for (int i = 0; i < 120 * PER_SECOND; i++) {
+            bench.at(i * SECOND / PER_SECOND, () -> shoppers.checkOut(random.nextLong(), 1, null));
+        }
+        bench.runUntil(120 * SECOND);
+
+        assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
+        assertThat(doubts).isGreaterThan(100);
+        assertThat(doubtsEndedAt).hasSize(doubts).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
+        assertThat(closed).isEqualTo(closes);
+    }
+
+    /** All come back when they are told. */
+    private final class Shoppers {
+        private final EdgeBench bench;
+        private final int gateways;
+        private final boolean marked;
+        private final boolean closeWhenRefused;
+
+        Shoppers(EdgeBench bench, int gateways, boolean marked, boolean closeWhenRefused) {
+            this.bench = bench;
+            this.gateways = gateways;
+            this.marked = marked;
+            this.closeWhenRefused = closeWhenRefused;
+        }
+
+        void checkOut(long key, int number, @Nullable String ticket) {
+            send(key, false, number, ticket, verdict -> {
+                boolean unknown = verdict.reply() instanceof Reply.Unknown;
+                if (unknown || (closeWhenRefused && verdict.reply() instanceof Reply.Refused)) {
+                    doubts += unknown ? 1 : 0;
+                    closes++;
+                    bench.at(bench.nanos() + SECOND / 100, () -> close(key, unknown, 1, null));
+                } else if (verdict.ticket() != null) {
+                    bench.at(
+                            bench.nanos() + verdict.retryAfterNanos(),
+                            () -> checkOut(key, number + 1, verdict.ticket()));
+                }
+            });
+        }
+
+        private void close(long key, boolean inDoubt, int number, @Nullable String ticket) {
+            send(~key, true, number, ticket, verdict -> {
+                if (!(verdict.reply() instanceof Reply.Answer)) {
+                    bench.at(
+                            bench.nanos() + verdict.retryAfterNanos(),
+                            () -> close(key, inDoubt, number + 1, verdict.ticket()));
+                    return;
+                }
+                closed++;
+                if (inDoubt) {
+                    doubtsEndedAt.add(bench.nanos());
+                }
+            });
+        }
+
+        private void send(long intention, boolean close, int number, @Nullable String ticket, Consumer<Verdict> done) {
+            long now = bench.nanos();
+            if (number == 1) {
+                organic.count(now);
+            }
+            var head = new Head(
+                    Flow.PAYMENT,
+                    0,
+                    intention,
+                    !close,
+                    close,
+                    intention,
+                    now,
+                    new Deadline(now + 2 * SECOND),
+                    marked ? number : 0,
+                    marked ? 30 * SECOND : 0,
+                    marked ? ticket : null);
+            bench.submit(
+                    random.nextInt(gateways),
+                    new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, intention, 1),
+                    done);
+        }
+    }
+}

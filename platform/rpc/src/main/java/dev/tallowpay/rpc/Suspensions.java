@@ -1,0 +1,43 @@
+package dev.tallowpay.rpc;
+
+import dev.tallowpay.overload.Clock;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices time that the monotonic clock has left out, as Linux's does while its machine is suspended. The wall clock
+ * counts that time. One that is set forward looks the same, so this may only be used to distrust what is known.
+ */
+final class Suspensions {
+    private static final long LEAST_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Clock clock;
+    private final InstantSource wall;
+    private long lead;
+    private boolean any;
+    private long noticedAt;
+
+    Suspensions(Clock clock, InstantSource wall) {
+        this.clock = clock;
+        this.wall = wall;
+        this.lead = wallsLead(clock.nanos());
+    }
+
+    boolean anySince(long instant) {
+        long now = clock.nanos();
+        long gained = wallsLead(now) - lead;
+        if (gained > LEAST_NANOS) {
+            any = true;
+            noticedAt = now;
+        }
+        if (gained > LEAST_NANOS || gained < 0) {
+            lead += gained;
+        }
+        return any && noticedAt - instant >= 0;
+    }
+
+    private long wallsLead(long now) {
+        return TimeUnit.MILLISECONDS.toNanos(wall.millis()) - now;
+    }
+}

@@ -6,8 +6,7 @@
 pair, in a path or a body, so a top-up could reach another shopper.
 
 **Fix.** `Flaws` checks keys, tokens, texts in paths, and bodies. A flawed call is `REFUSED` with the API's status and code, and nothing is sent. That is a
-result and no exception, since a gateway's own refusal of such a key always was one. A body over 32 KiB is refused in the same way: the tester saw Java 17 end
-one over 64 KiB as `UNKNOWN`.
+result and no exception, since a gateway's own refusal of such a key always was one.
 
 **Test.** `WhatLeftTest.textThatWouldLeaveAsAnotherIsRefusedUnsent`. Seen to fail on the old code.
 

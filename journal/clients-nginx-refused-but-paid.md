@@ -5,13 +5,11 @@ answered `Outcome: refused` and were paid.
 
 **Cause.** nginx resent what the dead gateway had already passed on. The second gateway refused its own copy, and that header went out unchanged.
 
-**Fix.** A `map` turns `refused` into `unknown` if an earlier try sent any byte. A try that could not connect sent none, so such a refusal stays one. nginx also
-no longer resends after 30 s, when every deadline has passed; before, it did so after a read timeout of 32 s.
+**Fix.** A `map` turns `refused` into `unknown` if an earlier try sent any byte. A try that could not connect sent none, so such a refusal stays one.
 
 Not resending at all was considered. nginx has no such setting for `PUT` and `DELETE`, and the Java client ends a call at an answer without a ticket, so each
 death of a gateway would lose checkouts.
 
 **Test.** `BalancerRulesTest.aRefusalIsUnknownExactlyIfAnEarlierCopyReachedAGateway`. Seen to fail on the old code.
 
-**Cost.** Some true refusals are now `unknown`, and keep their status, which can be a 4xx. Still open: a resent copy carries the whole `Deadline-Ms` again,
-because stock nginx cannot subtract.
+**Cost.** Some true refusals are now `unknown`, and keep their status, which can be a 4xx.

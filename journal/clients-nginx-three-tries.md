@@ -5,8 +5,9 @@ key.
 
 **Cause.** The hash gives each key a fixed order of gateways, none is ever skipped, and `proxy_next_upstream_tries 3` ended the search.
 
-**Fix.** The limit on tries is gone. nginx tries each gateway once at most, within 30 s.
+**Fix.** The limit on tries is gone. nginx walks on through closed ports for 5 ms, and then starts again at a random gateway, up to eight times
+([clients-nginx-restarts-deadline](clients-nginx-restarts-deadline.md)). So no key is tied to an order that fails.
 
 **Test.** `BalancerRulesTest.everyKeyFindsTheOneGatewayThatLives`, with 39 of 40 dead. Seen to fail on the old code.
 
-**Cost.** A request may wait 500 ms for each dead host before it in its order. A gateway that is frozen, and not dead, still holds its keys until it wakes.
+**Cost.** A request may wait 500 ms for each silent host that it draws. A gateway that is frozen, and not dead, still holds its keys until it wakes.

@@ -7,7 +7,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,15 +50,20 @@ final class Attempts<T> {
         HttpClient http = gateways.connections.current();
         var departure = new Departure(
                 HttpRequest.BodyPublishers.ofString(request.body()), () -> intention.isLate(System.nanoTime() - now));
-        CompletableFuture<HttpResponse<String>> sent =
-                http.sendAsync(build(departure, authorization, now), HttpResponse.BodyHandlers.ofString());
+        CompletableFuture<Answer> sent = Answer.to(build(departure, authorization, now), http);
         result.whenComplete((ended, failure) -> sent.cancel(true));
         CompletableFuture<Survey> survey = new CompletableFuture<>();
-        CompletableFuture.delayedExecutor(Survey.OVERDUE_NANOS, TimeUnit.NANOSECONDS, gateways.threads)
-                .execute(surveyIfUnconnected(sent, departure, survey));
+        ifUnconnectedAfter(Survey.OVERDUE_NANOS, sent, departure, () -> {
+            lookInto(gateway, survey);
+            // By then the JDK has given up, and its report is waiting for the common pool.
+            ifUnconnectedAfter(
+                    Intention.CONNECT_TIMEOUT.toNanos(),
+                    sent,
+                    departure,
+                    () -> sent.completeExceptionally(new HttpConnectTimeoutException("no connection")));
+        });
         // The timeout of HttpRequest does not cover the body, and can be reported as a failure to connect.
-        sent.copy()
-                .orTimeout(
+        sent.orTimeout(
                         Math.min(intention.timeoutNanos(now), intention.patienceNanos(System.nanoTime())),
                         TimeUnit.NANOSECONDS)
                 .whenCompleteAsync(
@@ -69,7 +73,6 @@ final class Attempts<T> {
                                 step(() -> onAnswer(response, departure, survey));
                                 return;
                             }
-                            sent.cancel(true);
                             if (!(unwrap(failure) instanceof IOException)) {
                                 gateways.connections.unanswered(http, gateway, now);
                             }
@@ -82,18 +85,21 @@ final class Attempts<T> {
      * Only a connection that is overdue is looked into before the timeout. An answer is also overdue when a tier behind the
      * gateway has stalled, and then a fleet of devices must not start shaking hands. See journal/a-connection-each.md.
      */
-    private Runnable surveyIfUnconnected(
-            CompletableFuture<?> sent, Departure departure, CompletableFuture<Survey> survey) {
-        int own = intention.gateway();
-        return () -> {
-            if (!sent.isDone() && !departure.connected()) {
-                gateways.replies(own).thenAccept(replied -> {
-                    if (!replied) {
-                        gateways.surveyAround(own).thenAccept(survey::complete);
+    private void lookInto(int own, CompletableFuture<Survey> survey) {
+        gateways.replies(own).thenAccept(replied -> {
+            if (!replied) {
+                gateways.surveyAround(own).thenAccept(survey::complete);
+            }
+        });
+    }
+
+    private void ifUnconnectedAfter(long nanos, CompletableFuture<?> sent, Departure departure, Runnable then) {
+        CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, gateways.threads)
+                .execute(() -> {
+                    if (!sent.isDone() && !departure.connected()) {
+                        then.run();
                     }
                 });
-            }
-        };
     }
 
     private HttpRequest build(Departure body, String authorization, long now) {
@@ -116,13 +122,13 @@ final class Attempts<T> {
         return http.build();
     }
 
-    private void onAnswer(HttpResponse<String> response, Departure departure, CompletableFuture<Survey> survey) {
+    private void onAnswer(Answer response, Departure departure, CompletableFuture<Survey> survey) {
         HttpHeaders headers = response.headers();
         Outcome outcome = Outcome.of(
                 request.write(),
-                response.statusCode(),
+                response.status(),
                 headers.firstValue("Outcome").orElse(null));
-        Problem unreadable = new Problem(response.statusCode(), "unreadable_answer", "not the API's JSON", null);
+        Problem unreadable = new Problem(response.status(), "unreadable_answer", "not the API's JSON", null);
         if (outcome == Outcome.APPLIED) {
             Optional<T> value = Json.read(response.body(), request.answer());
             result.complete(value.map(Result::applied).orElseGet(() -> Result.failed(Outcome.UNKNOWN, unreadable)));

@@ -13,7 +13,6 @@ import java.util.regex.Pattern;
 final class Flaws {
     private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
     private static final Pattern TOKEN = Pattern.compile("[ -~]*");
-    private static final int MAX_BODY_BYTES = 32 * 1024;
 
     private Flaws() {}
 
@@ -29,16 +28,6 @@ final class Flaws {
 
     static Optional<Problem> ofText(String text) {
         return unless(UTF_8.newEncoder().canEncode(text), 400, "invalid_field", "a text has half a surrogate pair");
-    }
-
-    /** Java 17 loses an answer that comes while it is still sending the body. */
-    static Optional<Problem> ofBody(String body) {
-        return ofText(body)
-                .or(() -> unless(
-                        body.getBytes(UTF_8).length <= MAX_BODY_BYTES,
-                        413,
-                        "body_too_large",
-                        "a body is 32 KiB at most"));
     }
 
     private static Optional<Problem> unless(boolean allowed, int status, String code, String rule) {

@@ -21,7 +21,7 @@ record Request<T>(
     Optional<Problem> flaw() {
         return target.flaw()
                 .or(() -> Optional.ofNullable(key).flatMap(Flaws::ofKey))
-                .or(() -> Flaws.ofBody(body));
+                .or(() -> Flaws.ofText(body));
     }
 
     /** Keys are sent quoted, or their own quotes and outer spaces would be lost. */

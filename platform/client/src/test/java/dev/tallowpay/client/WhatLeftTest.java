@@ -18,6 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -135,7 +138,6 @@ class WhatLeftTest {
                     client.removeFromCart("m", "\udc00"),
                     client.orders("\ud800", 1),
                     client.topUp("ann\ud800", 1),
-                    client.topUp("a".repeat(70_000), 1),
                     new TallowpayClient(ClientSettings.of(List.of(gateway.url()), () -> "tokén")).account());
 
             for (Call<?> call : flawed) {
@@ -148,6 +150,30 @@ class WhatLeftTest {
 
             assertThat(payment.withKey("Ä").withKey("~".repeat(255)).send().outcome())
                     .isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void aBusyCommonPoolHidesNeitherAnAnswerNorAClosedPort() throws Exception {
+        int threads = ForkJoinPool.getCommonPoolParallelism();
+        var busy = new Semaphore(0);
+        for (int i = 0; i < threads; i++) {
+            ForkJoinPool.commonPool().execute(busy::acquireUninterruptibly);
+        }
+        try (ScriptedGateway live = new ScriptedGateway(PAID)) {
+            ScriptedGateway dead = new ScriptedGateway();
+            dead.close();
+            var gateways = new Gateways(ClientSettings.of(List.of(dead.url(), live.url()), () -> "token"));
+            gateways.moved(gateways.home(System.nanoTime()), 0);
+
+            assertThat(new TallowpayClient(gateways)
+                            .checkout(BASKET, 1)
+                            .sendAsync()
+                            .get(15, TimeUnit.SECONDS)
+                            .outcome())
+                    .isEqualTo(Outcome.APPLIED);
+        } finally {
+            busy.release(threads);
         }
     }
 

@@ -1,7 +1,9 @@
 package dev.tallowpay.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -14,8 +16,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,45 @@ class BalancerRulesTest {
                         .containsExactly(swallowed.contains("k" + key) ? "unknown" : "refused");
             }
             assertThat(swallowed).hasSizeBetween(1, KEYS - 1);
+        }
+    }
+
+    @Test
+    void aCopyThatIsSentLateIsTheSameRequestAndSaysHowLate() throws Exception {
+        var copies = new CopyOnWriteArrayList<String>();
+        var spent = new CopyOnWriteArrayList<Double>();
+        HttpHandler dyingOnce = exchange -> {
+            copies.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " "
+                    + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            spent.add(Double.valueOf(
+                    Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Spent-Seconds"), "0")));
+            if (copies.size() == 1) {
+                LockSupport.parkNanos(300_000_000);
+                exchange.close();
+            } else {
+                answering(429, "refused").handle(exchange);
+            }
+        };
+        // Too large for nginx to keep in memory.
+        String body = "b".repeat(30_000);
+        try (Nginx nginx = Nginx.start(dir, List.of(gateway(dyingOnce), gateway(dyingOnce)))) {
+            HttpResponse<Void> answer = http.send(
+                    HttpRequest.newBuilder(nginx.url().resolve("/v1/products/a%2Fb%20c"))
+                            .PUT(HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+
+            assertThat(answer.statusCode()).isEqualTo(429);
+            assertThat(answer.headers().allValues("Outcome")).containsExactly("unknown");
+            assertThat(copies).hasSize(2).containsOnly("PUT /v1/products/a%2Fb%20c " + body);
+            assertThat(spent.getLast()).isGreaterThan(0.25);
+        }
+    }
+
+    @Test
+    void withNoGatewayAtAllTheCallerIsToldToComeBack() throws Exception {
+        try (Nginx nginx = Nginx.start(dir, List.of(gateway(HttpExchange::close), dead(2)))) {
+            assertThat(outcomes(nginx.url(), "k")).containsExactly("unknown");
         }
     }
 

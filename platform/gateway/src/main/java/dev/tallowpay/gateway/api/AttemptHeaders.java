@@ -52,11 +52,30 @@ final class AttemptHeaders {
 
     static long budgetNanos(Inbound request) throws BadRequest {
         long millis = number(request, Header.DEADLINE_MS, DEFAULT_BUDGET_MILLIS);
-        return TimeUnit.MILLISECONDS.toNanos(Math.min(millis, Api.MAX_BUDGET.toMillis()));
+        return TimeUnit.MILLISECONDS.toNanos(
+                Math.max(0, Math.min(millis, Api.MAX_BUDGET.toMillis()) - spentMillis(request)));
     }
 
     static long patienceNanos(Inbound request) throws BadRequest {
-        return TimeUnit.MILLISECONDS.toNanos(Math.min(number(request, Header.PATIENCE_MS, 0), MAX_PATIENCE_MILLIS));
+        long millis = Math.min(number(request, Header.PATIENCE_MS, 0), MAX_PATIENCE_MILLIS);
+        // Zero stands for a caller who did not say.
+        return TimeUnit.MILLISECONDS.toNanos(millis == 0 ? 0 : Math.max(1, millis - spentMillis(request)));
+    }
+
+    /** What a proxy has used of the caller's time. It is in seconds, because nginx has it so and cannot multiply. */
+    private static long spentMillis(Inbound request) throws BadRequest {
+        AsciiString text = request.header(Header.SPENT_SECONDS);
+        if (text == null) {
+            return 0;
+        }
+        int point = text.length() - 4;
+        boolean pointed = point > 0 && text.charAt(point) == '.';
+        long seconds = pointed ? Texts.wholeNumber(text.subSequence(0, point, false)) : -1;
+        long millis = pointed ? Texts.wholeNumber(text.subSequence(point + 1, text.length(), false)) : -1;
+        if (seconds < 0 || millis < 0) {
+            throw invalid(Header.SPENT_SECONDS, "seconds with three decimals, such as 0.250");
+        }
+        return Math.min(TimeUnit.SECONDS.toMillis(seconds), MAX_PATIENCE_MILLIS) + millis;
     }
 
     static int attemptNumber(Inbound request) throws BadRequest {

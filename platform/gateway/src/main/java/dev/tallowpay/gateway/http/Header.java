@@ -11,6 +11,7 @@ public enum Header {
     IDEMPOTENCY_KEY("Idempotency-Key"),
     REQUEST_ID("X-Request-Id"),
     DEADLINE_MS("Deadline-Ms"),
+    SPENT_SECONDS("Spent-Seconds"),
     TRACEPARENT("traceparent"),
     ATTEMPT("Attempt"),
     PATIENCE_MS("Patience-Ms"),

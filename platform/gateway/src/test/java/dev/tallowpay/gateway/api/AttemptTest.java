@@ -84,6 +84,18 @@ class AttemptTest {
     }
 
     @Test
+    void takesOffTheTimeThatAProxyHasSpent() throws Exception {
+        Attempt attempt = attemptOf(Call.checkout("k")
+                .set("deadline-ms", "21000")
+                .set("patience-ms", "30000")
+                .set("spent-seconds", "8.250"));
+
+        assertThat(attempt.head().deadline().remainingNanos(attempt.head().arrivedAt()))
+                .isEqualTo(12_750_000_000L);
+        assertThat(attempt.head().patienceNanos()).isEqualTo(21_750_000_000L);
+    }
+
+    @Test
     void cutsTheBudgetAndReplacesAMalformedTrace() throws Exception {
         Attempt attempt = attemptOf(
                 Call.checkout("k").set("deadline-ms", "9".repeat(30)).set("traceparent", "00-" + "0".repeat(52)));

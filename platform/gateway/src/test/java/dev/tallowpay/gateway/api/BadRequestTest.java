@@ -95,6 +95,7 @@ class BadRequestTest {
                 header(good.key("\"a\"b\""), "quotes"),
                 header(good.add("idempotency-key", "other"), "more than once"),
                 header(good.set("deadline-ms", "-1"), "Deadline-Ms"),
+                header(good.set("spent-seconds", "-1.000"), "Spent-Seconds"),
                 header(good.set("x-request-id", "é"), "X-Request-Id"),
                 new Bad(good.without("authorization"), 401, "missing_token", "Bearer"),
                 new Bad(good.set("authorization", "Bearer x"), 401, "invalid_token", "JWT"),

@@ -211,6 +211,11 @@ public final class Reception {
         return !traffic.spareIsPromised() && traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
+    /** If so, the spare that they earn is spent at the other servers, and none is left for this one. */
+    public boolean callersMoved() {
+        return hold.callersMoved();
+    }
+
     public void answered(Arrival attempt, Visit visit, TrafficClass traffic) {
         if (visit != Visit.FIRST) {
             refused.remove(attempt.intention());

@@ -136,6 +136,13 @@ final class RowTraffic {
                 .anyMatch(heard -> heard.absentFor(pause, now) && !heard.absentFor(2 * pause, now));
     }
 
+    /** Whether nothing has come here for that long, while other servers still get requests. */
+    boolean onlyElsewhere(long nanos, long now) {
+        return unreported == 0
+                && now - reportedAt > nanos
+                && others.values().stream().anyMatch(heard -> heard.fresh(now));
+    }
+
     /** This server's share of a total, by demand. */
     double shareOf(double total, long now) {
         double theirs = 0;

@@ -158,6 +158,11 @@ public final class SurgeHold {
         return clock.nanos() - disturbedAt < AppointmentBook.HORIZON.toNanos();
     }
 
+    /** Whether this server's callers have gone to the others, as when it stops or leaves a balancer. */
+    boolean callersMoved() {
+        return row.onlyElsewhere(SilenceWatch.PAUSE_NANOS, clock.nanos());
+    }
+
     /** See {@link RowTraffic#ownPart}. */
     double ownPart() {
         return row.ownPart();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts of one flow that wait at this gateway, in a queue for each shard, and when each of them leaves. */
@@ -22,6 +23,9 @@ final class Backlog {
 
         /** Whether first attempts have stopped, so that nothing will pay for those who wait. */
         boolean deserted();
+
+        /** Whether they have only gone to other gateways. */
+        boolean callersMoved();
 
         /**
          * Sends the job, and then ends it or {@linkplain #putBack puts it back}, at once or later.
@@ -179,10 +183,12 @@ final class Backlog {
         long now = clock.nanos();
         if (now - sweptAt >= SWEEP_NANOS - TICK.toNanos()) {
             sweptAt = now;
-            // A refusal may bring its caller's next attempt, and that a new queue.
-            for (WaitQueue<Job> queue : List.copyOf(all)) {
-                queue.removeIf(job -> isOver(job, now + SWEEP_NANOS)).forEach(job -> outlet.refuse(job, Cause.EXPIRED));
-            }
+            refuse(job -> isOver(job, now + SWEEP_NANOS), Cause.EXPIRED);
+        }
+        desertedTicks = outlet.deserted() ? desertedTicks + 1 : 0;
+        if (desertedTicks > DESERTED_TICKS && outlet.callersMoved()) {
+            // They are booked, and return to the gateways whose first attempts pay for them.
+            refuse(_ -> true, Cause.UNAVAILABLE);
         }
         for (WaitQueue<Job> queue : all) {
             if (queue.size() > 0 && !draining.contains(queue)) {
@@ -190,12 +196,18 @@ final class Backlog {
             }
         }
         // With no traffic left to amplify, only the concurrency limit holds them back.
-        desertedTicks = outlet.deserted() ? desertedTicks + 1 : 0;
         release(() -> desertedTicks > DESERTED_TICKS || outlet.hasSpare());
         size = all.stream().mapToInt(WaitQueue::size).sum();
         oldestNanos = all.stream().mapToLong(WaitQueue::oldestNanos).max().orElse(0);
         if (size > 0) {
             keepTicking();
+        }
+    }
+
+    private void refuse(Predicate<Job> which, Cause cause) {
+        // A refusal may bring its caller's next attempt, and that a new queue.
+        for (WaitQueue<Job> queue : List.copyOf(all)) {
+            queue.removeIf(which).forEach(job -> outlet.refuse(job, cause));
         }
     }
 

@@ -159,6 +159,11 @@ final class FlowAdmission implements Backlog.Outlet {
         return traffic.deserted();
     }
 
+    @Override
+    public boolean callersMoved() {
+        return reception.callersMoved();
+    }
+
     /** The pacer has counted it, so to the tiers below it is no retry. Its fairness was judged when it began to wait. */
     @Override
     public void release(Job job, boolean spare, boolean trial) {

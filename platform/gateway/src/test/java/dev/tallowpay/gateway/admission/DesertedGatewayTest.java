@@ -1,0 +1,76 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Trace;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Requests wait in three gateways after a 4 s stall. Two seconds later, new ones stop coming to some of them. */
+class DesertedGatewayTest {
+    private static final int PER_SECOND = 1_200;
+    private static final long DESERTED_AT = 26 * SECOND;
+
+    private final SplittableRandom random = new SplittableRandom(3);
+    private final EdgeBench bench = new EdgeBench(3);
+    private final Backend backend = new Backend(bench, 1, 4 * PER_SECOND);
+    private final Windows organic = new Windows();
+    private int gatewaysLeft;
+    private int begun;
+    private int served;
+    private int refusals;
+
+    @Test
+    void ifItsCallersHaveMovedItsWaitersFollowThemWithinTheBound() {
+        run(2);
+
+        assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
+        assertThat(served).isEqualTo(begun);
+    }
+
+    @Test
+    void ifAllCallersHaveStoppedItsWaitersAreServedThere() {
+        run(0);
+
+        assertThat(refusals).isZero();
+        assertThat(served).isEqualTo(begun);
+    }
+
+    private void run(int left) {
+        gatewaysLeft = left;
+        bench.pricing = backend;
+        bench.guardRoutes();
+        backend.freeze(1, 20, 24);
+        for (long at = 0; at < (left == 0 ? DESERTED_AT : 90 * SECOND); at += SECOND / PER_SECOND) {
+            bench.at(at, () -> {
+                begun++;
+                organic.count(bench.nanos());
+                send(random.nextLong(), 1, null);
+            });
+        }
+        bench.runUntil(100 * SECOND);
+    }
+
+    private void send(long key, int number, @Nullable String ticket) {
+        long now = bench.nanos();
+        var deadline = new Deadline(now + 30 * SECOND);
+        var head = new Head(Flow.PAYMENT, 0, key, true, false, key, now, deadline, number, 60 * SECOND, ticket);
+        int gateway = random.nextInt(now < DESERTED_AT || gatewaysLeft == 0 ? 3 : gatewaysLeft);
+        bench.submit(gateway, new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1), verdict -> {
+            if (verdict.reply() instanceof Reply.Answer) {
+                served++;
+                return;
+            }
+            refusals++;
+            if (verdict.ticket() != null) {
+                bench.at(bench.nanos() + verdict.retryAfterNanos(), () -> send(key, number + 1, verdict.ticket()));
+            }
+        });
+    }
+}

@@ -29,14 +29,18 @@ final class ApplyCommand implements Runnable {
                     "The host that this machine is, if it has not started nodes before. Run it on all hosts at once.")
     private Optional<String> host = Optional.empty();
 
+    @Mixin
+    private GoneHosts gone = new GoneHosts();
+
     @Override
     public void run() {
         Cluster whole = dir.open();
         Cluster cluster = host.map(whole::asHost).orElse(whole);
+        cluster.requireOriginal();
         new Directory(cluster).refresh();
         Topology topology = dir.topology(topologyName);
         var progress = new Progress();
-        new Reshaping(cluster, topology, progress).run();
+        new Reshaping(cluster, topology, gone.names(), progress).run();
         progress.accept("The cluster has topology %s. All nodes are listed in %s"
                 .formatted(topology.name(), cluster.dir().resolve("cluster.json")));
     }

@@ -23,6 +23,9 @@ final class ReplaceCommand implements Runnable {
             description = "Where to rebuild it; a new host must be in topology.yaml. Default: on the host that had it.")
     private Optional<String> host = Optional.empty();
 
+    @Mixin
+    private GoneHosts gone = new GoneHosts();
+
     @Override
     public void run() {
         Cluster cluster = dir.open();
@@ -30,6 +33,6 @@ final class ReplaceCommand implements Runnable {
         Cluster here = host.filter(_ -> cluster.host().isEmpty() && !cluster.anyRunning())
                 .map(cluster::asHost)
                 .orElse(cluster);
-        new Replacement(here, new Progress()).run(nodes, host);
+        new Replacement(here, gone.names(), new Progress()).run(nodes, host);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.MapText;
+import dev.tallowpay.node.map.Motion;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
@@ -14,32 +15,47 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and changes the map of a running cluster, from any of its machines. It needs one node that answers, and no
- * store group that serves: a change may be what a group is waiting for.
+ * Reads and changes the map of a running cluster, from any of its machines. Reading takes one node that answers, and a
+ * change the {@link Agreement} of most hosts. Neither takes a store group that serves: a change may be what a group is
+ * waiting for.
  */
 public final class Directory {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final int WITNESSES = 8;
 
+    /** A command that has changed nothing yet gives up soon, and one that is under way rides out a fault. */
+    private static final Duration MAJORITY_TO_BEGIN = Duration.ofSeconds(10);
+
+    private static final Duration MAJORITY_TO_GO_ON = Duration.ofMinutes(3);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(400);
+
     private final Cluster cluster;
+    private final Set<String> gone;
     private final Folder folder;
     private final Consoles consoles;
-
-    /** Takes the changes. Every command picks the same node while the same ones answer, so that changes take turns. */
-    private @Nullable Slot arbiter;
+    private final Canvass canvass;
+    private boolean underWay;
 
     public Directory(Cluster cluster) {
+        this(cluster, Set.of());
+    }
+
+    /** @param gone hosts that, on the operator's word, run no node and no command */
+    public Directory(Cluster cluster, Set<String> gone) {
         this.cluster = cluster;
+        this.gone = gone;
         this.folder = new Folder(cluster.dir());
         this.consoles = new Consoles(cluster);
+        this.canvass = new Canvass(cluster, consoles);
     }
 
     /** Brings the folder and the cluster object up to what a few nodes know. Returns whether any answered. */
@@ -54,22 +70,59 @@ public final class Directory {
     }
 
     /**
-     * Makes the next version from the newest, and again if another command was first. Returns when one node has it; the
-     * others hear from their peers.
+     * Makes the next version from the newest, and again if another command was first. So whatever the function has
+     * checked holds of the very map that its result replaces. Returns the map once it is decided and some nodes have it;
+     * the others hear from their peers.
      */
     public ClusterMap change(UnaryOperator<ClusterMap> change) {
+        Agreement agreement = new Agreement(change, gone, ThreadLocalRandom.current());
+        long heardAt = System.nanoTime();
         while (true) {
-            if (arbiter == null && !find()) {
-                throw new ClusterException("no node of " + cluster.dir() + " answers; bring it up, and run this again");
+            ClusterMap base = cluster.map();
+            switch (agreement.attempt(base, motion -> canvass.put(base, motion))) {
+                case Agreement.Made(ClusterMap map) -> {
+                    publish(map);
+                    underWay = true;
+                    return map;
+                }
+                case Agreement.Overtaken(ClusterMap map) -> publish(map);
+                case Agreement.Outbid _ -> pause();
+                case Agreement.Rival(String host) -> throw new InputException(rivalry(host));
+                case Agreement.NoMajority(List<String> silent) -> {
+                    boolean begun = underWay || agreement.hasProposed();
+                    if (System.nanoTime() - heardAt > (begun ? MAJORITY_TO_GO_ON : MAJORITY_TO_BEGIN).toNanos()) {
+                        throw begun
+                                ? new ClusterException("the change is not finished. " + minority(silent))
+                                : new InputException("nothing has been changed. " + minority(silent));
+                    }
+                    pause();
+                    refresh();
+                    continue;
+                }
             }
-            Slot asked = Objects.requireNonNull(arbiter);
-            ClusterMap next = change.apply(cluster.map());
-            Optional<ClusterMap> held = exchange(asked, Optional.of(next));
-            held.ifPresentOrElse(this::keep, () -> arbiter = null);
-            if (held.equals(Optional.of(next))) {
-                return next;
-            }
+            heardAt = System.nanoTime();
         }
+    }
+
+    /** If too few hosts answer for a change: which are missing, and the ways on. */
+    public Optional<String> lackOfMajority() {
+        ClusterMap map = cluster.map();
+        Electorate electorate = Electorate.of(map);
+        Set<String> answering = canvass.put(map, Motion.look(map.version() + 1)).keySet();
+        return electorate.isMajority(answering)
+                ? Optional.empty()
+                : Optional.of(minority(electorate.hostsBut(answering)));
+    }
+
+    /** If some node holds a map of another history than this folder's: where, and the way on. */
+    public Optional<String> rivalry() {
+        List<Slot> slots = witnesses();
+        List<Optional<ClusterMap>> answers = Consoles.each(slots, slot -> exchange(slot, Optional.empty()));
+        return IntStream.range(0, slots.size())
+                .filter(index ->
+                        answers.get(index).filter(cluster.map()::isRivalOf).isPresent())
+                .mapToObj(index -> rivalry(slots.get(index).host().name()))
+                .findFirst();
     }
 
     /** Hands the map to these nodes, for one that has no link open would not hear of it until it had. */
@@ -78,18 +131,50 @@ public final class Directory {
         Consoles.each(slots, slot -> exchange(slot, map));
     }
 
+    private static String minority(List<String> silent) {
+        return ("A change needs the hosts that have most of the store's replicas, and no node answers on %s. They may be"
+                        + " serving beyond a cut in the network: mend it, or start their nodes.%nOnly if those machines are"
+                        + " switched off, and stay so until the command has ended, give 'replace' or 'apply' the option"
+                        + " --without %s. If they are running, that splits the cluster, and one side's confirmed writes are lost.")
+                .formatted(String.join(", ", silent), String.join(",", silent));
+    }
+
+    private static String rivalry(String host) {
+        return ("Host %s has a map of another history than this folder's, so no change is made. If a stopped cluster was"
+                        + " edited differently on its hosts, or a command went on --without hosts that were running,"
+                        + " choose the side to keep; writes that only the other has confirmed are lost. On each host of"
+                        + " the other side run 'down', and put a copy of the kept side's map/ in place of its own."
+                        + " Then run 'up' on every host.")
+                .formatted(host);
+    }
+
+    /** Of random length, so that two commands do not outbid each other for ever. */
+    private static void pause() {
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(LONGEST_PAUSE.toNanos()));
+    }
+
+    /** Nodes first, for they would not hear of a map that only this folder has. */
+    private void publish(ClusterMap map) {
+        Consoles.each(canvass.speakers(), slot -> exchange(slot, Optional.of(map)));
+        keep(map);
+    }
+
     private boolean hear(List<Slot> slots) {
-        List<Optional<ClusterMap>> answers = Consoles.each(slots, slot -> exchange(slot, Optional.empty()));
-        arbiter = IntStream.range(0, slots.size())
-                .filter(index -> answers.get(index).isPresent())
-                .mapToObj(slots::get)
-                .findFirst()
-                .orElse(null);
-        answers.stream()
+        List<ClusterMap> answers = Consoles.each(slots, slot -> exchange(slot, Optional.empty())).stream()
                 .flatMap(Optional::stream)
-                .max(Comparator.comparingLong(ClusterMap::stamp))
+                .toList();
+        answers.stream()
+                .max(Comparator.comparingInt(ClusterMap::version))
+                .filter(newest -> answers.stream().noneMatch(newest::isRivalOf))
+                .filter(this::supersedesOwn)
                 .ifPresent(this::keep);
-        return arbiter != null;
+        return !answers.isEmpty();
+    }
+
+    /** An edit of a stopped folder gives way to the same version of the running cluster. */
+    private boolean supersedesOwn(ClusterMap map) {
+        ClusterMap own = cluster.map();
+        return map.follows(own) || (map.lineage().equals(own.lineage()) && (map.equals(own) || !cluster.anyRunning()));
     }
 
     private void keep(ClusterMap map) {

@@ -4,6 +4,7 @@ import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Machine;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
@@ -44,6 +45,12 @@ public final class Planner {
      * @param freePorts gives the first of so many free ports in a row
      */
     public static ClusterMap plan(ClusterMap map, Topology topology, IntUnaryOperator freePorts) {
+        int stores = map.inForce(Tier.STORE).size();
+        if (topology.tier(Tier.STORE).slots() < stores) {
+            throw new InputException(
+                    "the store has %d groups, and groups can only be added; keep at least %d store nodes"
+                            .formatted(stores / Roster.REPLICAS, stores));
+        }
         List<Machine> machines = machines(topology);
         List<Posting> next = new ArrayList<>();
         for (Tier tier : Tier.values()) {
@@ -59,11 +66,11 @@ public final class Planner {
                 if (current != null) {
                     next.add(current.withStage(Stage.LISTED).withSpare(spare));
                 }
-                if (current == null || !isOn(current, host)) {
+                if (current == null || !current.isOn(host)) {
                     Posting fresh =
                             current == null ? newNode(tier, index, host) : moved(current, host, map.version() + 1);
                     next.add(intended.stream()
-                            .filter(node -> node.isSameNodeAs(fresh) && isOn(node, host))
+                            .filter(node -> node.isSameNodeAs(fresh) && node.isOn(host))
                             .findAny()
                             .orElse(fresh)
                             .withSpare(spare));
@@ -94,7 +101,7 @@ public final class Planner {
             next.removeIf(old::isSameNodeAs);
             int generation = map.version() + 1;
             next.add(
-                    isOn(old, host)
+                    old.isOn(host)
                             ? old.withGeneration(generation)
                             : moved(old, host, generation).withStage(Stage.LISTED));
         });
@@ -117,10 +124,6 @@ public final class Planner {
                 .withMachine(host)
                 .withPorts(Host.of(host).isLoopback() ? new Posting.Ports(ports.link(), 0, ports.http()) : ports)
                 .withGeneration(node.tier() == Tier.STORE ? version : 0);
-    }
-
-    private static boolean isOn(Posting node, Machine host) {
-        return node.host().equals(host.name()) && node.address().equals(host.address());
     }
 
     private static List<Machine> machines(Topology topology) {

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.MapText;
@@ -56,6 +57,16 @@ class PlannerTest {
 
         assertThat(planned.arrivals()).hasSize(5);
         assertThat(planned.postings().stream().flatMapToInt(PortNumbers::of)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void noPlanTakesAwayAGroupThatHasBeenListedMeanwhile() throws IOException {
+        Topology small = topology(3, 3, ABC);
+        ClusterMap planned = plan(Planner.first(small, 20_000), topology(3, 6, ABC));
+
+        assertThatThrownBy(() -> plan(planned.listing(planned.arrivals()), small))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("groups can only be added");
     }
 
     @Test

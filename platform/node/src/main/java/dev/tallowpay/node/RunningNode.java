@@ -73,7 +73,7 @@ final class RunningNode {
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
         membership.followRotations(rpc);
         // The exit drains the node, as a signal does.
-        map.follow(rpc, () -> System.exit(0));
+        map.follow(rpc, System::exit);
         if (map.isNewcomer()) {
             // It will get a full share of the load from one moment to the next.
             switch (config.tier()) {
@@ -95,6 +95,7 @@ final class RunningNode {
         rpc.onCommand(words -> switch (words.getFirst()) {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
             case "map" -> map.answer(rpc, words.subList(1, words.size()));
+            case "vote" -> map.vote(words.subList(1, words.size()));
             case "membership" -> CompletableFuture.completedFuture(JsonLine.of(membership.describe()));
             default -> role.console().answer(words);
         });

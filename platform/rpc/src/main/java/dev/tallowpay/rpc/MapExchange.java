@@ -2,9 +2,12 @@ package dev.tallowpay.rpc;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +22,8 @@ public final class MapExchange {
     private final Map<Connection, Long> versions = new HashMap<>();
     private Frame.MapText held = new Frame.MapText(0, new byte[0]);
     private Consumer<byte[]> listener = _ -> {};
+    private BiPredicate<byte[], byte[]> succeeds = (_, _) -> true;
+    private final Set<Long> declined = new HashSet<>();
     private long sought;
 
     MapExchange(Loop loop) {
@@ -30,9 +35,21 @@ public final class MapExchange {
         listener = next;
     }
 
-    /** Takes this map, and tells the peers, if its version is higher than that of the one held. */
+    /** The judge is shown each other map that comes and the one held, and says whether the first may succeed the second. */
+    public void judgeBy(BiPredicate<byte[], byte[]> judge) {
+        succeeds = judge;
+    }
+
+    /** Takes this map, and tells the peers, if its version is higher than that of the one held and the judge agrees. */
     public void offer(long version, byte[] text) {
-        if (version > held.version()) {
+        if (version == held.version()) {
+            return;
+        }
+        if (held.version() > 0 && !succeeds.test(text, held.text())) {
+            if (version > held.version()) {
+                declined.add(version);
+            }
+        } else if (version > held.version()) {
             held = new Frame.MapText(version, text);
             List.copyOf(versions.keySet()).forEach(this::announce);
             listener.accept(text);
@@ -61,14 +78,24 @@ public final class MapExchange {
         switch (frame) {
             case Frame.MapVersion(long version) -> {
                 versions.put(from, version);
-                if (version > Math.max(held.version(), sought)) {
+                if (version > sought && isWanted(version)) {
                     sought = version;
                     ask(from);
                 }
             }
             case Frame.MapWanted _ -> from.send(held);
-            case Frame.MapText(long version, byte[] text) -> offer(version, text);
+            case Frame.MapText(long version, byte[] text) -> {
+                offer(version, text);
+                if (version > held.version()) {
+                    // The peer asks for no lower version, and should learn of the disagreement too.
+                    from.send(held);
+                }
+            }
         }
+    }
+
+    private boolean isWanted(long version) {
+        return version > held.version() && !declined.contains(version);
     }
 
     private void announce(Connection connection) {
@@ -82,7 +109,7 @@ public final class MapExchange {
 
     private void askAnother() {
         List<Connection> ahead = versions.entrySet().stream()
-                .filter(peer -> peer.getValue() > held.version())
+                .filter(peer -> isWanted(peer.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
         if (ahead.isEmpty()) {

@@ -2,9 +2,12 @@ package dev.tallowpay.system;
 
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.system.Shoppers.Order;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Running clusters that change their stateless nodes and their hosts, while every checkout must be applied. */
@@ -28,6 +32,7 @@ class ApplyTest extends CommandTest {
             List<Order> acknowledged;
             try (Shoppers shoppers = new Shoppers(cluster)) {
                 refusesWhatItCannotDo(d);
+                failsIfItsPlanIsTakenBack(d);
                 killOnceItSays("Starting", "apply", "--dir", d, "--topology", shape(2, 3, 2, 6));
                 assertThat(tallowpay("status", "--dir", d).ok()).contains("under way");
                 assertThat(tallowpay("apply", "--dir", d).ok()).contains("In service: gateway-1, pricing-1, pricing-2");
@@ -76,6 +81,19 @@ class ApplyTest extends CommandTest {
         assertRefused("holds no data", "replace", "--dir", d, "ledger-0");
         assertRefused("one at a time", "replace", "--dir", d, "store-0", "store-1");
         assertThat(Cluster.open(d).map()).isEqualTo(before);
+    }
+
+    private void failsIfItsPlanIsTakenBack(Path d) throws IOException {
+        Topology old = Topology.load(shape(1, 1, 2, 6).toString());
+        Reshaping rival = new Reshaping(Cluster.open(d), old, Set.of(), _ -> {});
+        Reshaping first =
+                new Reshaping(Cluster.open(d), Topology.load(shape(1, 2, 2, 6).toString()), Set.of(), said -> {
+                    if (said.startsWith("To add")) {
+                        rival.run();
+                    }
+                });
+
+        assertThatThrownBy(first::run).hasMessageContaining("another command has changed the plan");
     }
 
     private Path shape(int gateways, int pricing, int ledgers, int stores) throws IOException {

@@ -8,6 +8,7 @@ import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,7 @@ final class Changes {
             throws InterruptedException {
         Cluster cluster = fleet.cluster();
         return run(
-                new Reshaping(cluster, cluster.topology().withNodes(nodes), notes)::run,
+                new Reshaping(cluster, cluster.topology().withNodes(nodes), Set.of(), notes)::run,
                 lifetime,
                 "the cluster has its new shape");
     }
@@ -32,7 +33,7 @@ final class Changes {
             throws InterruptedException {
         List<String> names = lost.stream().map(Slot::name).toList();
         return run(
-                () -> new Replacement(fleet.cluster(), notes).run(names, Optional.empty()),
+                () -> new Replacement(fleet.cluster(), Set.of(), notes).run(names, Optional.empty()),
                 lifetime,
                 "their seats are rebuilt");
     }

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Consoles;
+import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,30 @@ import java.util.stream.Stream;
 public final class Census {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-    private final Map<Posting, JsonNode> answers = new LinkedHashMap<>();
+    /** One of the processes that a seat has had. */
+    record Holder(String name, int generation) {
+        static Holder of(Posting replica) {
+            return new Holder(replica.name(), replica.generation());
+        }
+
+        static Holder parse(JsonNode label) {
+            String[] parts = label.asText().split("@", -1);
+            return new Holder(parts[0], Integer.parseInt(parts[1]));
+        }
+
+        boolean hasSeatOf(Posting replica) {
+            return name.equals(replica.name());
+        }
+    }
+
+    private final Map<Posting, JsonNode> answers;
+
+    Census(Map<Posting, JsonNode> answers) {
+        this.answers = answers;
+    }
 
     Census(Cluster cluster, Consoles consoles, List<Posting> nodes) {
+        this(new LinkedHashMap<>());
         List<JsonNode> facts = Consoles.each(nodes, node -> {
             try {
                 return consoles.ask(cluster.slot(node), PATIENCE, "status");
@@ -45,18 +68,29 @@ public final class Census {
                         .toList());
     }
 
-    /** The command for when groups wait for replicas that do not answer, and would serve without them. */
+    /** What to do if the hosts' maps clash, or groups wait for replicas that are not there and would serve without them. */
     public Optional<String> remedy(Path dir) {
-        List<String> lost = answers.keySet().stream()
+        Directory directory = new Directory(Cluster.open(dir));
+        List<String> lost = soleObstacles();
+        Optional<String> rivalry = directory.rivalry();
+        if (rivalry.isPresent() || lost.isEmpty()) {
+            return rivalry;
+        }
+        String replace =
+                ("Start what is missing if you can: going on without it loses writes if another replica's disk is"
+                                + " an old copy. If it is lost, or an earlier 'replace' did not finish, run:%n"
+                                + "  tallowpay replace --dir %s %s")
+                        .formatted(dir, String.join(" ", lost));
+        return Optional.of("Service waits for " + String.join(", ", lost) + ". "
+                + directory.lackOfMajority().orElse(replace));
+    }
+
+    List<String> soleObstacles() {
+        return answers.keySet().stream()
                 .map(Posting::group)
                 .distinct()
                 .flatMap(group -> soleObstacle(group).stream())
                 .toList();
-        return lost.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        "Service waits for %s. Start what is missing or, if it is lost, run:%n  tallowpay replace --dir %s %s"
-                                .formatted(String.join(", ", lost), dir, String.join(" ", lost)));
     }
 
     JsonNode facts(Posting node) {
@@ -65,6 +99,26 @@ public final class Census {
 
     boolean answers(Posting node) {
         return !facts(node).isMissingNode();
+    }
+
+    /** Whether it is this very holder of the seat that answers, and it uses its data. */
+    boolean holds(Posting replica) {
+        JsonNode facts = facts(replica);
+        return facts.path("holders").has("members") && facts.path("generation").asInt() == replica.generation();
+    }
+
+    /** A group's voters and witness, in the latest membership that any replica knows; empty if none does. */
+    List<Holder> members(int group) {
+        return replicas(group)
+                .filter(this::holds)
+                .map(replica -> facts(replica).path("holders"))
+                .max(Comparator.comparingLong(
+                                (JsonNode view) -> view.path("term").asLong())
+                        .thenComparingLong(view -> view.path("index").asLong()))
+                .stream()
+                .flatMap(view -> view.path("members").valueStream())
+                .map(Holder::parse)
+                .toList();
     }
 
     boolean ready(Posting node) {
@@ -96,18 +150,20 @@ public final class Census {
     }
 
     private Optional<String> soleObstacle(int group) {
-        Set<String> answering =
-                replicas(group).filter(this::answers).map(Posting::name).collect(Collectors.toSet());
+        Set<Holder> answering =
+                replicas(group).filter(this::answers).map(Holder::of).collect(Collectors.toSet());
         List<String> awaited = replicas(group)
-                .flatMap(replica -> facts(replica).path("awaits").valueStream())
-                .map(JsonNode::asText)
-                .filter(name -> !answering.contains(name))
+                .flatMap(replica ->
+                        facts(replica).path("holders").path("awaited").valueStream())
+                .map(Holder::parse)
+                .filter(holder -> !answering.contains(holder))
+                .map(Holder::name)
                 .distinct()
                 .toList();
         return awaited.size() == 1 && !hasLeader(group) ? Optional.of(awaited.getFirst()) : Optional.empty();
     }
 
-    private Stream<Posting> replicas(int group) {
+    Stream<Posting> replicas(int group) {
         return answers.keySet().stream().filter(node -> node.tier() == Tier.STORE && node.group() == group);
     }
 }

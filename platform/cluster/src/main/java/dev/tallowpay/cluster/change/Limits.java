@@ -18,12 +18,6 @@ final class Limits {
 
     static void check(Cluster cluster, Topology next) {
         Topology current = cluster.topology();
-        if (next.shards() < current.shards()) {
-            throw new InputException(
-                    "the store has %d groups, and groups can only be added; keep at least %d store nodes"
-                            .formatted(
-                                    current.shards(), current.tier(Tier.STORE).nodes()));
-        }
         if (next.openingCredit() != current.openingCredit()) {
             throw new InputException(
                     "the cluster has opening_credit %d; another would change every balance that has not moved yet"

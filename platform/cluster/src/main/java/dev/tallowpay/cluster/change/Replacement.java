@@ -17,12 +17,13 @@ import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,10 +38,11 @@ public final class Replacement {
     private final Directory directory;
     private final Consoles consoles;
 
-    public Replacement(Cluster cluster, Consumer<String> progress) {
+    /** @param gone as for {@link Directory} */
+    public Replacement(Cluster cluster, Set<String> gone, Consumer<String> progress) {
         this.cluster = cluster;
         this.progress = progress;
-        this.directory = new Directory(cluster);
+        this.directory = new Directory(cluster, gone);
         this.consoles = new Consoles(cluster);
     }
 
@@ -55,17 +57,17 @@ public final class Replacement {
             throw new InputException(
                     "no node of " + cluster.dir() + " answers; run 'up' on the hosts that are left, and then this");
         }
-        List<Posting> lost = names.stream().distinct().map(this::replica).toList();
+        List<Posting> named = names.stream().distinct().map(this::replica).toList();
+        requireOneOfEachGroup(named);
         Optional<Machine> machine = host.map(this::machine);
-        requireSurvivors(lost);
         try (FreePorts ports = new FreePorts(cluster.topology())) {
-            directory.change(map -> Planner.reseat(map, seats(map, lost, machine), ports.beside(map)));
-            List<Posting> holders = lost.stream()
-                    .map(old -> cluster.map().inForce(old).orElseThrow())
-                    .toList();
+            List<Posting> holders = reseat(named, machine, ports);
             directory.tell(cluster.slots(Tier.STORE));
-            cluster.kill(
-                    lost.stream().map(cluster::slot).filter(cluster::isLocal).toList());
+            cluster.kill(named.stream()
+                    .filter(old -> !holders.contains(old))
+                    .map(cluster::slot)
+                    .filter(cluster::isLocal)
+                    .toList());
             rebuild(holders);
             holders.forEach(this::report);
         }
@@ -100,46 +102,61 @@ public final class Replacement {
         return chosen.asMachine();
     }
 
-    private static Map<Posting, Machine> seats(ClusterMap map, List<Posting> lost, Optional<Machine> machine) {
-        return lost.stream()
-                .map(old -> map.inForce(old).orElseThrow())
-                .collect(Collectors.toMap(
-                        old -> old, old -> machine.orElse(new Machine(old.host(), old.address(), Set.of()))));
-    }
-
-    /** A replica is never declared lost unless what it holds is known to be elsewhere, or it is gone anyway. */
-    private void requireSurvivors(List<Posting> lost) {
-        Census census = Census.ofStores(cluster);
+    private static void requireOneOfEachGroup(List<Posting> lost) {
         for (Posting node : lost) {
-            List<Posting> others = cluster.map().inForce(Tier.STORE).stream()
-                    .filter(other -> other.group() == node.group() && !other.equals(node))
-                    .toList();
-            if (others.stream().anyMatch(lost::contains)) {
+            if (lost.stream().anyMatch(other -> other.group() == node.group() && !other.equals(node))) {
                 throw new InputException(
-                        "two replicas of store group " + node.group() + " are its majority; replace one at a time");
-            }
-            if (others.stream().noneMatch(census::answers)) {
-                throw new InputException("neither of %s answers, so %s has nothing to be rebuilt from; start them first"
-                        .formatted(Patience.names(others), node.name()));
-            }
-            if (census.answers(node) && !others.stream().allMatch(census::ready)) {
-                throw new InputException("%s is running, and its group needs it until %s are both ready"
-                        .formatted(node.name(), Patience.names(others)));
+                        ("two replicas of store group %d are its majority. Start one of them, and replace one"
+                                        + " at a time; if both have lost their data, see 'Go on from one replica of three' in the manual")
+                                .formatted(node.group()));
             }
         }
+    }
+
+    /** Returns the seats' new holders. The map stays as it is until each group is known to be able to go on. */
+    private List<Posting> reseat(List<Posting> named, Optional<Machine> machine, FreePorts ports) {
+        Patience patience = new Patience(progress);
+        List<String> obstacles = new ArrayList<>();
+        while (true) {
+            ClusterMap next = directory.change(map -> {
+                Census census = Census.ofStores(cluster);
+                Map<Posting, Machine> seats = new HashMap<>();
+                obstacles.clear();
+                for (Posting old : holders(map, named)) {
+                    Survivors survivors = new Survivors(census, old);
+                    survivors.obstacle().ifPresent(obstacles::add);
+                    Machine place = machine.orElse(new Machine(old.host(), old.address(), Set.of()));
+                    if (!(survivors.needOnlyTheWord() && old.isOn(place))) {
+                        seats.put(old, place);
+                    }
+                }
+                return obstacles.isEmpty() ? Planner.reseat(map, seats, ports.beside(map)) : map;
+            });
+            if (obstacles.isEmpty()) {
+                return holders(next, named);
+            }
+            patience.waitFor(
+                    List.copyOf(obstacles),
+                    () -> "Nothing has been changed. Start what is missing, on an empty folder if its data is lost.");
+        }
+    }
+
+    private static List<Posting> holders(ClusterMap map, List<Posting> seats) {
+        return seats.stream().map(seat -> map.inForce(seat).orElseThrow()).toList();
     }
 
     private void rebuild(List<Posting> holders) {
         Starter starter = new Starter(cluster, progress);
         Patience patience = new Patience(progress);
         while (true) {
+            cluster.reload();
             if (!cluster.map().postings().containsAll(holders)) {
                 throw new ClusterException("another command has changed these seats meanwhile; see 'status'");
             }
             starter.start(holders);
-            holders.forEach(this::declare);
             Census census = new Census(
                     cluster, consoles, holders.stream().flatMap(this::group).toList());
+            holders.forEach(holder -> declare(holder, census));
             List<String> obstacles = holders.stream()
                     .flatMap(holder -> obstacle(holder, census).stream())
                     .toList();
@@ -163,9 +180,9 @@ public final class Replacement {
     }
 
     /** Replicas keep this in memory only, so it is said again until it has had its effect. */
-    private void declare(Posting holder) {
+    private void declare(Posting holder, Census census) {
         String seat = Integer.toString(holder.index() % Roster.REPLICAS);
-        Consoles.each(group(holder).toList(), replica -> {
+        Consoles.each(group(holder).filter(census::holds).toList(), replica -> {
             try (ConsoleClient console = consoles.connect(cluster.slot(replica), PATIENCE)) {
                 console.ask("replace", seat, Integer.toString(holder.generation()));
                 return true;
@@ -181,7 +198,11 @@ public final class Replacement {
                         ? "%s has been rebuilt on %s".formatted(holder.name(), holder.host())
                         : "Store group %d serves without %s. It is rebuilt when it next starts on %s"
                                 .formatted(holder.group(), holder.name(), holder.host()));
-        long hosts = group(holder).map(Posting::host).distinct().count();
+        long hosts = group(holder)
+                .filter(Posting::inForce)
+                .map(Posting::host)
+                .distinct()
+                .count();
         if (hosts == 2) {
             progress.accept("One host now has the majority of store group %d; 'apply' spreads it again"
                     .formatted(holder.group()));
@@ -189,6 +210,9 @@ public final class Replacement {
     }
 
     private Stream<Posting> group(Posting member) {
-        return cluster.map().inForce(Tier.STORE).stream().filter(node -> node.group() == member.group());
+        return cluster.map().postings().stream()
+                .filter(node -> node.tier() == Tier.STORE
+                        && node.stage() != Posting.Stage.PLANNED
+                        && node.group() == member.group());
     }
 }

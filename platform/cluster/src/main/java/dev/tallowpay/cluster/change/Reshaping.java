@@ -16,6 +16,7 @@ import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,11 +32,12 @@ public final class Reshaping {
     private final Consumer<String> progress;
     private final Directory directory;
 
-    public Reshaping(Cluster cluster, Topology topology, Consumer<String> progress) {
+    /** @param gone as for {@link Directory} */
+    public Reshaping(Cluster cluster, Topology topology, Set<String> gone, Consumer<String> progress) {
         this.cluster = cluster;
         this.topology = topology;
         this.progress = progress;
-        this.directory = new Directory(cluster);
+        this.directory = new Directory(cluster, gone);
     }
 
     /** Returns when the whole cluster has the topology's shape. */
@@ -62,7 +64,9 @@ public final class Reshaping {
                         nodesBefore.stream().filter(slot -> kept.stream().noneMatch(slot.posting()::isSameProcessAs)))
                 .toList());
         new Departures(cluster, progress).await();
-        new Growth(cluster, progress).run();
+        new Growth(cluster, directory, progress).run();
+        // A plan that was taken back leaves as little to do as one that was carried out.
+        directory.change(this::requireSamePlan);
 
         if (Stream.of(Tier.values())
                 .anyMatch(tier -> !before.tier(tier)
@@ -85,11 +89,12 @@ public final class Reshaping {
         return planned;
     }
 
-    private void requireSamePlan(ClusterMap map) {
+    private ClusterMap requireSamePlan(ClusterMap map) {
         if (Planner.plan(map, topology, _ -> 0).version() != map.version()) {
             throw new ClusterException(
                     "another command has changed the plan; run 'apply' again, with the same topology on every host");
         }
+        return map;
     }
 
     /** The nodes here that have become spares. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +25,7 @@ final class Steps {
 
     private final Cluster cluster;
     private final Directory directory;
-    private final Consumer<ClusterMap> planCheck;
+    private final UnaryOperator<ClusterMap> planCheck;
     private final Consumer<String> progress;
     private final Consoles consoles;
     private final Starter starter;
@@ -33,7 +34,7 @@ final class Steps {
     /** Nodes in force that this command has started, and must see ready. */
     private final List<Posting> restarted = new ArrayList<>();
 
-    Steps(Cluster cluster, Directory directory, Consumer<ClusterMap> planCheck, Consumer<String> progress) {
+    Steps(Cluster cluster, Directory directory, UnaryOperator<ClusterMap> planCheck, Consumer<String> progress) {
         this.cluster = cluster;
         this.directory = directory;
         this.planCheck = planCheck;
@@ -48,10 +49,9 @@ final class Steps {
                 .filter(slot -> slot.posting().stage() == Stage.LISTED && !slot.spare() && !cluster.runs(slot))
                 .map(Slot::posting)
                 .forEach(restarted::add);
-        for (ClusterMap map = cluster.map();
+        for (ClusterMap map = planCheck.apply(cluster.map());
                 !restarted.isEmpty() || !map.arrivals().isEmpty() || hasLeavers(map);
-                map = cluster.map()) {
-            planCheck.accept(map);
+                map = planCheck.apply(cluster.map())) {
             List<Posting> awaited = Stream.concat(restarted.stream(), map.arrivals().stream())
                     .filter(node -> !node.spare())
                     .toList();
@@ -85,7 +85,7 @@ final class Steps {
         if (due.isEmpty()) {
             return false;
         }
-        directory.change(newest -> newest.listing(due));
+        directory.change(newest -> planCheck.apply(newest).listing(due));
         progress.accept("In service: " + Patience.names(due));
         return true;
     }
@@ -94,7 +94,7 @@ final class Steps {
         if (!hasLeavers(map) || map.arrivals().stream().anyMatch(node -> node.tier() != Tier.STORE)) {
             return false;
         }
-        directory.change(newest -> newest.equals(map) ? map.withoutLeavers() : newest);
+        advance(map, map.withoutLeavers());
         return true;
     }
 
@@ -113,14 +113,13 @@ final class Steps {
             }
             if (cluster.isLocal(old)) {
                 if (restarted.isEmpty() && (!store || othersAreReady(map, old))) {
-                    restartElsewhere(old, node);
+                    restartElsewhere(map, node, old);
                     return true;
                 }
             } else if (store) {
-                progress.accept("Moving %s from %s to %s".formatted(node.name(), old.host(), node.host()));
-                directory.change(newest -> isChanging(newest, node.group())
-                        ? newest
-                        : newest.changing(node, node.withStage(Stage.INCOMING)));
+                if (advance(map, map.changing(node, node.withStage(Stage.INCOMING)))) {
+                    progress.accept("Moving %s from %s to %s".formatted(node.name(), old.host(), node.host()));
+                }
                 return true;
             }
         }
@@ -128,13 +127,22 @@ final class Steps {
     }
 
     /** Within one folder a node has one process and one data folder, so its move is a restart at another address. */
-    private void restartElsewhere(Posting old, Posting node) {
-        progress.accept("Restarting %s at %s".formatted(node.name(), node.address()));
+    private void restartElsewhere(ClusterMap map, Posting node, Posting old) {
         Posting same = node.withGeneration(old.generation());
-        cluster.stop(List.of(cluster.slot(old)));
-        directory.change(newest ->
-                newest.with(newest.changing(node, same).listing(List.of(same)).postings()));
-        restarted.add(same.withStage(Stage.LISTED));
+        if (advance(
+                map, map.with(map.changing(node, same).listing(List.of(same)).postings()))) {
+            progress.accept("Restarting %s at %s".formatted(node.name(), node.address()));
+            cluster.stop(List.of(cluster.slot(old)));
+            restarted.add(same.withStage(Stage.LISTED));
+        }
+    }
+
+    /** Takes a step only from the map on which it was found to be due. Returns whether it did. */
+    private boolean advance(ClusterMap from, ClusterMap to) {
+        return directory
+                .change(newest -> newest.equals(from) ? to : newest)
+                .postings()
+                .equals(to.postings());
     }
 
     private boolean othersAreReady(ClusterMap map, Posting replica) {

@@ -27,10 +27,10 @@ public final class Growth {
     private Placement published;
 
     /** The nodes' map must list all the topology's groups, and they must be running. */
-    public Growth(Cluster cluster, Consumer<String> progress) {
+    public Growth(Cluster cluster, Directory directory, Consumer<String> progress) {
         this.cluster = cluster;
         this.progress = progress;
-        directory = new Directory(cluster);
+        this.directory = directory;
         published = Placement.of(cluster.slotTable());
     }
 

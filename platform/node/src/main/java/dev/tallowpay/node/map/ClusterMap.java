@@ -18,8 +18,11 @@ import java.util.zip.CRC32C;
  * The cluster's directory: which nodes exist, where they listen, and which are to come or go. It only says where to
  * look. Each store group's own log says who its members are and which slots it holds, so a stale map costs time and
  * never a right answer.
+ *
+ * @param breaks as in {@link Lineage}
  */
-public record ClusterMap(int version, List<Machine> machines, List<Posting> postings, SlotTable slots) {
+public record ClusterMap(
+        int version, List<Machine> machines, List<Posting> postings, SlotTable slots, List<Long> breaks) {
     public ClusterMap {
         postings = postings.stream()
                 .sorted(Comparator.comparing(Posting::tier)
@@ -28,11 +31,44 @@ public record ClusterMap(int version, List<Machine> machines, List<Posting> post
                 .toList();
     }
 
-    /** Orders all maps: by version, and two of one version by their contents, so that everybody picks the same. */
+    public ClusterMap(int version, List<Machine> machines, List<Posting> postings, SlotTable slots) {
+        this(version, machines, postings, slots, List.of());
+    }
+
+    /** Names a map: its version, and then a checksum. */
     public long stamp() {
         CRC32C checksum = new CRC32C();
         checksum.update(MapText.format(this).getBytes(UTF_8));
         return (long) version << Integer.SIZE | checksum.getValue();
+    }
+
+    static int versionOf(long stamp) {
+        return (int) (stamp >> Integer.SIZE);
+    }
+
+    public Lineage lineage() {
+        return new Lineage(version, breaks);
+    }
+
+    public boolean follows(ClusterMap earlier) {
+        return lineage().follows(earlier.lineage());
+    }
+
+    /** Whether the two are of different histories, so that neither may take the other's place. */
+    public boolean isRivalOf(ClusterMap other) {
+        return !equals(other) && !follows(other) && !other.follows(this);
+    }
+
+    /** This version, as decided without a majority. */
+    public ClusterMap withBreak() {
+        return !breaks.isEmpty() && versionOf(breaks.getLast()) == version
+                ? this
+                : new ClusterMap(
+                        version,
+                        machines,
+                        postings,
+                        slots,
+                        Stream.concat(breaks.stream(), Stream.of(stamp())).toList());
     }
 
     public List<Posting> inForce() {
@@ -67,9 +103,9 @@ public record ClusterMap(int version, List<Machine> machines, List<Posting> post
 
     /** The next version, or this one if nothing differs. */
     public ClusterMap with(List<Machine> nextMachines, List<Posting> nextPostings, SlotTable nextSlots) {
-        return new ClusterMap(version, nextMachines, nextPostings, nextSlots).equals(this)
+        return new ClusterMap(version, nextMachines, nextPostings, nextSlots, breaks).equals(this)
                 ? this
-                : new ClusterMap(version + 1, nextMachines, nextPostings, nextSlots);
+                : new ClusterMap(version + 1, nextMachines, nextPostings, nextSlots, breaks);
     }
 
     public ClusterMap with(List<Posting> next) {

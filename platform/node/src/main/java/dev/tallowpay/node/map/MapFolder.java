@@ -41,11 +41,10 @@ public record MapFolder(Path dir) {
         }
     }
 
-    /** Keeps the map, unless there is a newer one. */
+    /** Keeps the map if its version is the highest. */
     public void offer(ClusterMap map) throws IOException {
-        long stamp = map.stamp();
         List<Long> stamps = stamps();
-        if (stamps.isEmpty() || stamps.getLast() < stamp) {
+        if (stamps.isEmpty() || ClusterMap.versionOf(stamps.getLast()) < map.version()) {
             replace(stamps, map);
         }
     }
@@ -54,20 +53,27 @@ public record MapFolder(Path dir) {
     public void prefer(ClusterMap map) throws IOException {
         long stamp = map.stamp();
         List<Long> stamps = stamps();
-        if (stamps.isEmpty() || (stamps.getLast() != stamp && stamps.getLast() >> Integer.SIZE <= map.version())) {
+        if (stamps.isEmpty()
+                || (stamps.getLast() != stamp && ClusterMap.versionOf(stamps.getLast()) <= map.version())) {
             replace(stamps.stream().filter(other -> other != stamp).toList(), map);
         }
     }
 
     private void replace(List<Long> old, ClusterMap map) throws IOException {
-        Folders.create(dir);
-        Path draft = Files.writeString(Files.createTempFile(dir, ".", ".draft"), MapText.format(map));
-        Folders.sync(draft);
-        Files.move(draft, file(map.stamp()), StandardCopyOption.ATOMIC_MOVE);
-        Folders.sync(dir);
+        write(file(map.stamp()), MapText.format(map));
         for (long stamp : old) {
             Files.deleteIfExists(file(stamp));
         }
+    }
+
+    /** In one step that outlasts a power cut, beside any other writer. */
+    static void write(Path file, String text) throws IOException {
+        Path parent = file.resolveSibling(".").normalize();
+        Folders.create(parent);
+        Path draft = Files.writeString(Files.createTempFile(parent, ".", ".draft"), text);
+        Folders.sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(parent);
     }
 
     private List<Long> stamps() throws IOException {

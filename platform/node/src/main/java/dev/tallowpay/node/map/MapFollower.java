@@ -6,6 +6,7 @@ import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.net.UnknownHostException;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** Keeps a node on the newest map that it hears of: from its folder at the start, and then from peers and commands. */
 public final class MapFollower {
@@ -64,11 +66,16 @@ public final class MapFollower {
         return versionInUse;
     }
 
-    /** Runs the dismissal, on a thread that may block, once the map has no place for this process */
-    public void follow(RpcNode rpc, Runnable dismissal) {
+    /**
+     * Runs the exit, on a thread that may block: with 0 once the map has no place for this process, and with 1 if it
+     * meets the other side of a split.
+     */
+    public void follow(RpcNode rpc, IntConsumer exit) {
+        Runnable dismissal = () -> exit.accept(0);
         long stamp = first.stamp();
         byte[] text = MapText.format(first).getBytes(UTF_8);
         rpc.loop().execute(() -> {
+            rpc.maps().judgeBy((next, held) -> judge(lineage(next), lineage(held), exit));
             rpc.maps().onNewer(next -> {
                 newest = next;
                 thread.execute(() -> adopt(next, rpc, dismissal));
@@ -77,10 +84,7 @@ public final class MapFollower {
         });
     }
 
-    /**
-     * The console's command. With no more words it asks for the map. Otherwise they are the lines of one, which is taken
-     * only if its version is higher, so that of two commands which changed the same version one finds out and tries again.
-     */
+    /** The console's command. With no more words it asks for the map. Otherwise they are the lines of one that has been decided. */
     public CompletableFuture<byte[]> answer(RpcNode rpc, List<String> lines) {
         if (lines.isEmpty()) {
             return CompletableFuture.completedFuture(rpc.maps().text());
@@ -88,18 +92,50 @@ public final class MapFollower {
         return CompletableFuture.supplyAsync(() -> Offer.of(String.join("\n", lines)), thread)
                 .thenApplyAsync(
                         offer -> {
-                            if (offer.version > rpc.maps().version() >> Integer.SIZE) {
-                                rpc.maps().offer(offer.stamp, offer.text.getBytes(UTF_8));
-                            }
+                            rpc.maps().offer(offer.stamp, offer.text.getBytes(UTF_8));
                             return rpc.maps().text();
                         },
                         rpc.loop());
     }
 
-    private record Offer(int version, long stamp, String text) {
+    /** The console's command for a {@link Motion}. */
+    public CompletableFuture<byte[]> vote(List<String> words) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return new BallotBox(folder)
+                                .cast(Motion.parse(words))
+                                .format()
+                                .getBytes(UTF_8);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Thread.ofPlatform().name("vote").daemon()::start);
+    }
+
+    /** Both sides of a split may have confirmed writes, and a node that calls both would answer from either. */
+    private boolean judge(Lineage offered, Lineage held, IntConsumer exit) {
+        if (offered.isSplitFrom(held)) {
+            LOG.log(
+                    Level.ERROR,
+                    "stopping: the cluster has split, for hosts that a command was told to go on without have changed"
+                            + " the map too. 'status' says how to go on");
+            after(NOTICE, () -> exit.accept(1));
+        } else if (offered.equals(held)) {
+            LOG.log(Level.WARNING, "another node has a different map of version {0}; see status", held.version());
+        }
+        return offered.follows(held);
+    }
+
+    private static Lineage lineage(byte[] text) {
+        return MapText.lineage(new String(text, UTF_8));
+    }
+
+    private record Offer(long stamp, String text) {
         static Offer of(String text) {
             ClusterMap map = MapText.parse(text);
-            return new Offer(map.version(), map.stamp(), MapText.format(map));
+            return new Offer(map.stamp(), MapText.format(map));
         }
     }
 

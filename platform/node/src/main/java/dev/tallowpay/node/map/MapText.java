@@ -6,6 +6,7 @@ import dev.tallowpay.rpc.SlotTable;
 import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.NoSuchElementException;
@@ -19,8 +20,9 @@ public final class MapText {
     private MapText() {}
 
     public static String format(ClusterMap map) {
-        List<String> lines =
-                new ArrayList<>(List.of(HEADING, "version " + map.version(), "slots " + format(map.slots())));
+        List<String> lines = new ArrayList<>(List.of(HEADING, "version " + map.version()));
+        map.breaks().forEach(stamp -> lines.add("break " + HexFormat.of().toHexDigits(stamp)));
+        lines.add("slots " + format(map.slots()));
         for (Machine machine : map.machines()) {
             String tiers = machine.tiers().stream().sorted().map(Tier::label).collect(Collectors.joining(","));
             lines.add(String.join(" ", "host", machine.name(), machine.address(), tiers));
@@ -36,14 +38,25 @@ public final class MapText {
             throw new IllegalArgumentException("it does not begin as a map of this release does");
         }
         try {
+            Lineage lineage = lineage(text);
             return new ClusterMap(
-                    Integer.parseInt(facts(lines, "version").toList().getFirst()),
+                    lineage.version(),
                     facts(lines, "host").map(MapText::machine).toList(),
                     facts(lines, "node").map(MapText::posting).toList(),
-                    parseSlots(facts(lines, "slots").toList().getFirst()));
+                    parseSlots(facts(lines, "slots").toList().getFirst()),
+                    lineage.breaks());
         } catch (IndexOutOfBoundsException | NoSuchElementException e) {
             throw new IllegalArgumentException("a line is missing or cut short", e);
         }
+    }
+
+    /** Reads only the first lines. */
+    static Lineage lineage(String text) {
+        List<String> head =
+                text.lines().takeWhile(line -> !line.startsWith("slots ")).toList();
+        return new Lineage(
+                Integer.parseInt(facts(head, "version").toList().getFirst()),
+                facts(head, "break").map(HexFormat::fromHexDigitsToLong).toList());
     }
 
     public static String format(SlotTable slots) {

@@ -42,6 +42,10 @@ public record Posting(
         return tier == other.tier && index == other.index;
     }
 
+    public boolean isOn(Machine machine) {
+        return host.equals(machine.name()) && address.equals(machine.address());
+    }
+
     /** Whether one process can fill both, with no restart. */
     public boolean isSameProcessAs(Posting other) {
         return isSameNodeAs(other)

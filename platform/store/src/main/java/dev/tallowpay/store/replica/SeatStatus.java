@@ -11,8 +11,9 @@ import java.util.Map;
  *
  * @param voters as far as this replica knows
  * @param awaits the nodes without which it cannot go on
+ * @param holders the same for commands, which must tell a seat's holders apart
  */
-record SeatStatus(int generation, Hold hold, List<String> voters, List<String> awaits) {
+record SeatStatus(int generation, Hold hold, List<String> voters, List<String> awaits, Map<String, Object> holders) {
     enum Hold {
         /** It is catching up, or has no vote, or its predecessor still has one. */
         JOINING,
@@ -21,7 +22,7 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
         RETIRED
     }
 
-    static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, List.of(), List.of());
+    static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, List.of(), List.of(), Map.of());
 
     static SeatStatus of(Raft raft, Peers peers) {
         Hold hold = raft.membership().fences(peers.self()) ? Hold.RETIRED : raft.seated() ? Hold.HELD : Hold.JOINING;
@@ -29,13 +30,30 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
                 Holders.generation(peers.self()),
                 hold,
                 peers.names(raft.membership().voters()).stream().sorted().toList(),
-                peers.names(raft.awaited()));
+                peers.names(raft.awaited()),
+                Map.of(
+                        "members",
+                        labels(raft.membership().members(), peers),
+                        "term",
+                        raft.membership().at().term(),
+                        "index",
+                        raft.membership().at().index(),
+                        "awaited",
+                        labels(raft.awaited(), peers)));
+    }
+
+    /** Each as NAME@GENERATION. */
+    private static List<String> labels(List<Integer> holders, Peers peers) {
+        return holders.stream()
+                .map(holder -> peers.names(List.of(holder)).getFirst() + "@" + Holders.generation(holder))
+                .toList();
     }
 
     void addTo(Map<String, Object> facts) {
         facts.put("generation", generation);
         facts.put("seat", hold.name().toLowerCase(Locale.ROOT));
         facts.put("voters", voters);
+        facts.put("holders", holders);
         if (!awaits.isEmpty()) {
             facts.put("awaits", awaits);
         }

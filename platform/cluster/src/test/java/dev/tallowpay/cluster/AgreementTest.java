@@ -1,0 +1,169 @@
+package dev.tallowpay.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.node.map.BallotBox;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Machine;
+import dev.tallowpay.node.map.MapFolder;
+import dev.tallowpay.node.map.Motion;
+import dev.tallowpay.node.map.Posting;
+import dev.tallowpay.node.map.Vote;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands against the hosts' real folders, with no network between. */
+class AgreementTest {
+    private static final List<String> HOSTS = List.of("a", "b", "c", "d");
+    private static final int DEEPEST_INTERRUPTION = 2;
+
+    private final Random random = new Random(1);
+    private final Map<Integer, ClusterMap> decided = new HashMap<>();
+    private final ClusterMap first = Planner.first(
+            Topology.load("tiny")
+                    .withHosts(HOSTS.stream().map(AgreementTest::host).limit(3).toList()),
+            20_000);
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void giveEachHostTheFirstMap() {
+        HOSTS.forEach(host -> tell(host, first));
+    }
+
+    @Test
+    void neitherSideOfACutDecidesWithoutAMajority() {
+        assertThat(attempt(reseat(1, "a"), Set.of(), "a")).isEqualTo(new Agreement.NoMajority(List.of("b", "c")));
+        assertThat(attempt(reseat(0, "b"), Set.of(), "b")).isEqualTo(new Agreement.NoMajority(List.of("a", "c")));
+
+        assertThat(attempt(map -> map, Set.of(), "a", "b", "c")).isEqualTo(new Agreement.Made(first));
+    }
+
+    @Test
+    void aChangeThatNobodyWasToldOfIsFinishedBeforeAnother() {
+        ClusterMap untold = made(attempt(reseat(2, "a"), Set.of(), "a", "b"));
+
+        assertThat(attempt(reseat(2, "c"), Set.of(), "b", "c")).isEqualTo(new Agreement.Overtaken(untold));
+    }
+
+    @Test
+    void anOperatorsWordCountsOnlyWhereItIsNeeded() {
+        assertThat(attempt(reseat(1, "a"), Set.of("b"), "a")).isInstanceOf(Agreement.Made.class);
+        assertThat(attempt(reseat(0, "c"), Set.of("b"), "c")).isEqualTo(new Agreement.NoMajority(List.of("a")));
+    }
+
+    @Test
+    void aMajorityLeavesNoBreakWhateverTheOperatorSays() {
+        assertThat(made(attempt(reseat(1, "a"), Set.of("b", "c"), "a", "c")).breaks())
+                .isEmpty();
+    }
+
+    @Test
+    void twoSidesThatWereEachToldToGoOnAloneNeverTakeEachOthersMap() {
+        ClusterMap onA = made(attempt(reseat(1, "a"), Set.of("b", "c"), "a"));
+        ClusterMap onB = made(attempt(reseat(0, "b"), Set.of("a", "c"), "b"));
+        ClusterMap laterOnB = reseat(2, "b").apply(onB);
+        tell("a", onA);
+        tell("b", laterOnB);
+
+        assertThat(List.of(onA, onB, laterOnB)).allMatch(map -> map.follows(first));
+        assertThat(List.of(onB, laterOnB, reseat(2, "b").andThen(reseat(0, "b")).apply(first)))
+                .allMatch(map -> map.isRivalOf(onA) && map.lineage().isSplitFrom(onA.lineage()));
+        assertThat(new Agreement(map -> map, Set.of(), random).attempt(onA, motion -> votes(HOSTS, motion)))
+                .isEqualTo(new Agreement.Rival("b"));
+    }
+
+    @Test
+    void commandsThatInterruptEachOtherAndLoseMessagesGiveEachVersionOneMap() {
+        for (int command = 0; command < 150; command++) {
+            runCommand(0);
+        }
+
+        assertThat(decided).hasSizeGreaterThan(50);
+    }
+
+    /** It moves a seat, and so changes who votes next. It may end before it has told anybody. */
+    private void runCommand(int depth) {
+        String home = HOSTS.get(random.nextInt(HOSTS.size()));
+        ClusterMap base = votes(List.of(home), Motion.look(0)).values().stream()
+                .findAny()
+                .orElseThrow()
+                .held();
+        Agreement.Outcome outcome = new Agreement(reseat(random.nextInt(3), home), Set.of(), random)
+                .attempt(base, motion -> {
+                    Map<String, Vote> votes = new TreeMap<>();
+                    for (String host : Electorate.of(base).hosts()) {
+                        if (depth < DEEPEST_INTERRUPTION && random.nextInt(6) == 0) {
+                            runCommand(depth + 1);
+                        }
+                        if (random.nextInt(5) > 0) {
+                            votes.putAll(votes(List.of(host), motion));
+                        }
+                    }
+                    votes.keySet().removeIf(_ -> random.nextInt(10) == 0);
+                    return votes;
+                });
+        assertThat(outcome).isNotInstanceOf(Agreement.Rival.class);
+        ClusterMap map = switch (outcome) {
+            case Agreement.Made(ClusterMap made) -> made;
+            case Agreement.Overtaken(ClusterMap other) -> other;
+            default -> base;
+        };
+        assertThat(decided.computeIfAbsent(map.version(), _ -> map)).isEqualTo(map);
+        HOSTS.stream().filter(_ -> random.nextBoolean()).forEach(host -> tell(host, map));
+    }
+
+    private Agreement.Outcome attempt(UnaryOperator<ClusterMap> change, Set<String> gone, String... reached) {
+        return new Agreement(change, gone, random).attempt(first, motion -> votes(List.of(reached), motion));
+    }
+
+    private static ClusterMap made(Agreement.Outcome outcome) {
+        return ((Agreement.Made) outcome).map();
+    }
+
+    private static UnaryOperator<ClusterMap> reseat(int index, String host) {
+        Machine machine = host(host).asMachine();
+        return map -> {
+            Posting old = map.inForce(Tier.STORE).get(index);
+            return map.changing(old, old.withMachine(machine).withGeneration(map.version() + 1));
+        };
+    }
+
+    private static Host host(String name) {
+        return new Host(name, "192.0.2." + (HOSTS.indexOf(name) + 1), Host.LOCAL.tiers());
+    }
+
+    private Map<String, Vote> votes(Collection<String> hosts, Motion motion) {
+        try {
+            Map<String, Vote> votes = new TreeMap<>();
+            for (String host : hosts) {
+                votes.put(host, new BallotBox(new MapFolder(dir.resolve(host))).cast(motion));
+            }
+            return votes;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void tell(String host, ClusterMap map) {
+        try {
+            new MapFolder(dir.resolve(host)).offer(map);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

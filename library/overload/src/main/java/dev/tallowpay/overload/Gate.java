@@ -26,21 +26,34 @@ public final class Gate {
     /** Advances when a stall ends, which writes off the calls that were caught in it. */
     private int epoch;
 
+    private final boolean mayBeSlow;
+    private boolean timedThisEpoch;
+
+    /** An epoch in which no answer came before the stall. For all we know, its calls took as long as they always do. */
+    private int untimedEpoch = -1;
+
     public Gate(ConcurrencyLimit limit, Clock clock) {
         this(limit, clock, STALL_EVIDENCE);
     }
 
     /** For one of many paths that can stall together. */
     public Gate(ConcurrencyLimit limit, Clock clock, StallGroup group) {
-        this(limit, clock, STALL_EVIDENCE, group);
+        this(limit, clock, STALL_EVIDENCE, group, false);
     }
 
     /** Fewer unanswered calls than {@code stallEvidence} prove no stall, and cost nothing. */
     public Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence) {
-        this(limit, clock, stallEvidence, null);
+        this(limit, clock, stallEvidence, null, false);
     }
 
-    private Gate(ConcurrencyLimit limit, Clock clock, int stallEvidence, @Nullable StallGroup group) {
+    /** For a dependency that may be slow by nature: a stall with no answer since the last one teaches the gate its latency. */
+    public static Gate ofUnknownSpeed(ConcurrencyLimit limit, Clock clock, int stallEvidence) {
+        return new Gate(limit, clock, stallEvidence, null, true);
+    }
+
+    private Gate(
+            ConcurrencyLimit limit, Clock clock, int stallEvidence, @Nullable StallGroup group, boolean mayBeSlow) {
+        this.mayBeSlow = mayBeSlow;
         this.group = group;
         this.inGroup = group == null ? null : group.new Path();
         this.limit = limit;
@@ -134,11 +147,15 @@ public final class Gate {
             }
         }
         if (permit.epoch != epoch) {
+            if (permit.epoch == untimedEpoch && queuedNanos >= 0) {
+                stall.observeLatency(now - permit.startedAt);
+            }
             return;
         }
         inFlight -= permit.claim.weight();
         fairShare.add(permit.claim, permit.heavy, -1);
         if (queuedNanos >= 0) {
+            timedThisEpoch = true;
             stall.observeLatency(now - permit.startedAt);
             if (group != null) {
                 group.observeLatency(now - permit.startedAt);
@@ -154,6 +171,8 @@ public final class Gate {
 
     private void reopen(long now) {
         inStall = false;
+        untimedEpoch = mayBeSlow && !timedThisEpoch ? epoch : -1;
+        timedThisEpoch = false;
         epoch++;
         inFlight = 0;
         fairShare.clear();

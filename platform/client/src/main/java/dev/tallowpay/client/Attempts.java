@@ -40,7 +40,17 @@ final class Attempts<T> {
     }
 
     private void send() {
-        String authorization = "Bearer " + gateways.settings.token().get();
+        String authorization;
+        try {
+            authorization = "Bearer " + gateways.settings.token().get();
+        } catch (Exception e) {
+            next(false, new Problem(0, "no_token", "the token supplier failed: " + e, null));
+            return;
+        }
+        if (intention.patienceNanos(System.nanoTime()) == 0) {
+            next(false, new Problem(0, "no_answer", "the patience ended before an attempt could leave", null));
+            return;
+        }
         Flaws.ofToken(authorization).ifPresentOrElse(flaw -> next(false, flaw), () -> send(authorization));
     }
 
@@ -239,14 +249,15 @@ final class Attempts<T> {
         }
     }
 
-    /** A step that throws, as the caller's token supplier may, must not leave the caller waiting for ever. */
+    /** A step that throws, as on a proxy's malformed header, must leave the caller neither waiting nor sure. */
     private void step(Runnable step) {
         try {
             if (!result.isDone()) {
                 step.run();
             }
         } catch (RuntimeException e) {
-            result.completeExceptionally(e);
+            intention.doubt();
+            next(false, new Problem(0, "no_answer", "the call broke off: " + e, null));
         }
     }
 }

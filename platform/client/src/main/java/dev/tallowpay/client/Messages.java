@@ -64,8 +64,8 @@ public final class Messages {
      * Why a call was not applied.
      *
      * @param status 0 if there was no answer
-     * @param code the API's name for the problem; {@code no_answer} if there was none, and {@code
-     *     unreadable_answer} if it was not the API's
+     * @param code the API's name for the problem; {@code no_answer} if there was none, {@code
+     *     unreadable_answer} if it was not the API's, and {@code no_token} if the token supplier threw
      * @param total for {@code total_differs}, the total at the prices of that moment
      */
     public record Problem(

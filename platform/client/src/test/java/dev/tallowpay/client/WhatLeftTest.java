@@ -16,8 +16,10 @@ import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -150,6 +152,43 @@ class WhatLeftTest {
 
             assertThat(payment.withKey("Ä").withKey("~".repeat(255)).send().outcome())
                     .isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void aTokenThatCannotBeHadEndsTheCallWithWhatIsKnown() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(HANG_UP)) {
+            Queue<String> tokens = new ConcurrentLinkedQueue<>(List.of("the only one"));
+            TallowpayClient client = client(ClientSettings.of(List.of(gateway.url()), tokens::remove), () -> AS_IT_IS);
+            Write<?> payment = client.checkout(BASKET, 1);
+
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(payment.close().outcome()).isEqualTo(Outcome.UNKNOWN);
+            Result<?> unsent = client.checkout(BASKET, 1).send();
+            assertThat(unsent.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(unsent.problem().orElseThrow().code()).isEqualTo("no_token");
+        }
+    }
+
+    @Test
+    void aWaitForTheTokenIsNoLateConnectionButUsesUpPatience() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(PAID)) {
+            var settings = ClientSettings.of(
+                    List.of(gateway.url()),
+                    () -> new CompletableFuture<String>()
+                            .completeOnTimeout("token", 1, TimeUnit.SECONDS)
+                            .join());
+
+            assertThat(new TallowpayClient(settings.withPatience(Duration.ofMillis(500)))
+                            .checkout(BASKET, 1)
+                            .send()
+                            .outcome())
+                    .isEqualTo(Outcome.REFUSED);
+            assertThat(new TallowpayClient(settings).checkout(BASKET, 1).send().outcome())
+                    .isEqualTo(Outcome.APPLIED);
+            assertThat(gateway.requests).hasSize(1);
+            assertThat(gateway.requests.get(0).headers()).containsEntry("Attempt", "1");
         }
     }
 

@@ -35,8 +35,8 @@ public final class Door {
                 ? new EdgeDesk(position.retryShare(), clock)
                 : new InnerDesk(position.retryShare(), clock);
         this.staleWork = new StaleWorkFilter(clock);
-        this.handlers =
-                new Gate(new InferredDelayLimit(PeerLimit.QUEUE_TARGET, clock), clock, PeerLimit.STALL_EVIDENCE);
+        this.handlers = Gate.ofUnknownSpeed(
+                new InferredDelayLimit(PeerLimit.QUEUE_TARGET, clock), clock, PeerLimit.STALL_EVIDENCE);
         this.counts = new Counts(meters, "server", name, handlers);
     }
 

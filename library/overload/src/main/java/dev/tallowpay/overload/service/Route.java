@@ -28,7 +28,7 @@ public final class Route {
         this.name = name;
         this.clock = clock;
         this.limit = new PeerLimit(clock);
-        this.gate = new Gate(limit, clock, PeerLimit.STALL_EVIDENCE);
+        this.gate = Gate.ofUnknownSpeed(limit, clock, PeerLimit.STALL_EVIDENCE);
         this.counts = new Counts(meters, "client", name, gate);
     }
 

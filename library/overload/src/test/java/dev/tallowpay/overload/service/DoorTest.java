@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,43 @@ class DoorTest {
         assertThatThrownBy(() -> route.leave(null)).hasMessage("ledger was not called: it is stalled");
         probe.replied(null, name -> null);
         assertThat(route.leave(null)).isNotNull();
+    }
+
+    @Test
+    void aServiceThatIsAlwaysSlowIsLearnedFromItsBursts() {
+        var door = new Door(Position.INNER, clock);
+        assertThat(refusedOfABurst(door, 1000)).isPositive();
+
+        for (int burst = 0; burst < 5; burst++) {
+            assertThat(refusedOfABurst(door, 1000)).isZero();
+        }
+    }
+
+    @Test
+    void aStallOfAQuickServiceTeachesNothing() {
+        var door = new Door(Position.INNER, clock);
+        for (int stalls = 0; stalls < 3; stalls++) {
+            admitted(door, Map.of()).answered();
+
+            assertThat(refusedOfABurst(door, 4000)).isGreaterThan(50);
+        }
+    }
+
+    /** Offers 100 calls within 0.7 s, and waits until those that got in have taken their time. */
+    private int refusedOfABurst(Door door, int latencyMillis) {
+        var dueAt = new HashMap<Integer, Stay.Admitted>();
+        int refused = 0;
+        for (int millis = 0; millis < latencyMillis + 3000; millis++, now += MILLI) {
+            Optional.ofNullable(dueAt.remove(millis)).ifPresent(Stay.Admitted::answered);
+            if (millis < 700 && millis % 7 == 0) {
+                if (door.enter(request(Map.of()), 0) instanceof Stay.Admitted stay) {
+                    dueAt.put(millis + latencyMillis, stay);
+                } else {
+                    refused++;
+                }
+            }
+        }
+        return refused;
     }
 
     @Test

@@ -126,7 +126,8 @@ class DamagedFolderTest {
             }
 
             assertThat(Files.readAllLines(stores.control().logFile(stores.get(1))))
-                    .filteredOn(line -> line.matches(".*(will be dropped|does not open|Rebuilding from the peers).*"))
+                    .filteredOn(line -> line.matches(
+                            ".*(will be (dropped|written again)|does not open|Rebuilding from the peers).*"))
                     .hasSameSizeAs(mishaps);
             stores.assertKept("cold", WRITES);
             assertSound(stores);

@@ -83,7 +83,11 @@ public record DataFolder(Path dir, Seat seat) {
         }
     }
 
+    /** Throws {@link DamagedFolderException} if it is damaged, or missing though a label was written after it. */
     public Lineage lineage() throws IOException {
+        if (Label.isOn(database()) && !LineageFile.isIn(database())) {
+            throw new DamagedFolderException(database() + " lacks its lineage");
+        }
         return LineageFile.read(database());
     }
 

@@ -26,10 +26,14 @@ public final class LineageFile {
         write(checkpoint, Openings.through(read(checkpoint), index));
     }
 
+    static boolean isIn(Path state) {
+        return !Files.notExists(state.resolve(NAME));
+    }
+
     /** The state of an earlier release has none. */
     static Lineage read(Path state) throws IOException {
         Path file = state.resolve(NAME);
-        if (Files.notExists(file)) {
+        if (!isIn(state)) {
             return Lineage.getDefaultInstance();
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -103,22 +105,30 @@ final class Applier implements CheckpointSource {
      * Applies the entries, then answers the reads. The replies follow the order of the requests.
      *
      * @param through the last entry that was given, now or before
+     * @param done is also told where the state stands, if the entries after that must be given again
      */
     void submit(
             List<Committed> entries,
             List<Request> reads,
             long through,
             long logTimeMillis,
-            Consumer<List<Reply>> done) {
+            BiConsumer<List<Reply>, OptionalLong> done) {
         execute(() -> {
             List<Reply> replies = new ArrayList<>();
             unlessTorn(() -> {
-                // Otherwise the state has gone back, and all that it lacks will be given again.
-                if (state.appliedIndex() >= through - entries.size()) {
-                    entries.forEach(committed -> apply(committed, replies));
-                    answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
-                    progress = progressOf(state, progress.hasRoom());
+                for (Committed committed : entries) {
+                    // A few bytes of log can fill a buffer, so a backlog must wait for the disk. Callers' are bounded.
+                    if (committed.index() > state.appliedIndex() + 1
+                            || (committed.requests().isEmpty() && !state.hasRoom())) {
+                        break;
+                    }
+                    apply(committed, replies);
                 }
+                boolean whole = state.appliedIndex() >= through;
+                if (whole) {
+                    answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
+                }
+                progress = progressOf(state, progress.hasRoom() && (whole || state.hasRoom()));
             });
             int writes = 0;
             for (Committed committed : entries) {
@@ -127,7 +137,8 @@ final class Applier implements CheckpointSource {
             while (replies.size() < writes + reads.size()) {
                 replies.add(replies.size() < writes ? APPLIED_ELSEWHERE : DAMAGED);
             }
-            done.accept(replies);
+            long applied = progress.applied().index();
+            done.accept(replies, !torn && applied < through ? OptionalLong.of(applied) : OptionalLong.empty());
         });
     }
 

@@ -64,9 +64,9 @@ final class Delivery {
         return jobs.isEmpty() ? 0 : clock.nanos() - jobs.getFirst();
     }
 
-    /** The state machine was replaced or reopened, and stands at this index. It skips what it is given twice. */
+    /** The state machine was replaced, reopened or out of room, and stood at this index. It skips what it is given twice. */
     void restartAfter(long index) {
-        delivered = index;
+        delivered = Math.max(index, log.base().index());
     }
 
     void deliver(long commit, long logTimeMillis) {
@@ -85,7 +85,10 @@ final class Delivery {
                         ready,
                         delivered,
                         logTimeMillis,
-                        replies -> loop.execute(() -> finish(entries, ready, replies)));
+                        (replies, stoppedAt) -> loop.execute(() -> {
+                            stoppedAt.ifPresent(this::restartAfter);
+                            finish(entries, ready, replies);
+                        }));
             }
         }
         behind = delivered < commit;

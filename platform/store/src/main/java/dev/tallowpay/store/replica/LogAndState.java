@@ -3,15 +3,38 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.wire.Lineage;
+import dev.tallowpay.store.folder.DamagedFolderException;
+import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.ForeignFolderException;
 import dev.tallowpay.store.state.StateMachine;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.util.List;
 
-/** The check that a state was made from a log, which in the folders of earlier releases no label shows. */
+/** How a state and a log go together at a start. */
 final class LogAndState {
+    private static final System.Logger LOG = System.getLogger(LogAndState.class.getName());
+
     private LogAndState() {}
 
-    /** A state has the log time of its last command. A log that does not reach the state is dropped anyway. */
+    /** What the state's lineage says can be told again from a log that has lost nothing of its beginning. */
+    static Lineage lineage(DataFolder folder, Storage log, StateMachine state) throws IOException {
+        try {
+            return folder.lineage();
+        } catch (DamagedFolderException e) {
+            if (log.base().index() > 0 || log.last().index() < Math.max(1, state.appliedIndex())) {
+                throw e;
+            }
+            LOG.log(Level.ERROR, "{0}, and will be written again from the log", e.getMessage());
+            return Lineage.getDefaultInstance();
+        }
+    }
+
+    /**
+     * In the folders of earlier releases no label shows that the state was made from the log. But it has the log time of
+     * its last command. A log that does not reach the state is dropped anyway.
+     */
     static void requireMatch(Storage log, StateMachine state) throws ForeignFolderException {
         long index = state.appliedIndex();
         if (!state.isOpen() || !log.contains(new Position(index, state.appliedTerm()))) {

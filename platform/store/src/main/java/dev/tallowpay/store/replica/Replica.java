@@ -89,8 +89,8 @@ public final class Replica implements Role {
         peers = new Peers(node, folder.seat());
         this.folder = folder;
         custody = new Custody(folder);
-        Lineage lineage = folder.lineage();
         log = FileLog.open(folder.log(), state.appliedIndex(), segmentBytes, settings.disk(), this::post);
+        Lineage lineage = LogAndState.lineage(folder, log, state);
         LogAndState.requireMatch(log, state);
         applier = new Applier(state, log.base(), custody, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);

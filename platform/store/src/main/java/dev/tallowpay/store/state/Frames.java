@@ -1,7 +1,10 @@
 package dev.tallowpay.store.state;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.LongFunction;
@@ -13,7 +16,6 @@ final class Frames {
     /** Nearly every frame is shorter. */
     static final int FIRST_READ_BYTES = 256;
 
-    private static final int VERIFIED_AT_ONCE = 1 << 16;
     private static final int LONGEST_RECORD = 8 << 20;
 
     /** Gives so many of the journal's bytes, with zeros for those that it does not have. */
@@ -72,21 +74,26 @@ final class Frames {
 
     /** Requires whole frames in exactly so many bytes. The file may be growing beyond them. */
     static void verify(Path file, long firstPosition, long bytes) throws IOException {
-        try (StoredFile stored = StoredFile.open(file)) {
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+            byte[] frame = new byte[FIRST_READ_BYTES];
             for (long offset = 0; offset < bytes; ) {
-                byte[] span = stored.bytesAt(offset, (int) Math.min(bytes - offset, VERIFIED_AT_ONCE));
-                long start = offset;
-                byte[] frame = frameAt(
-                        firstPosition + offset, (at, count) -> stored.bytesAt(at - firstPosition, count), _ -> file);
-                while (frame != null) {
-                    offset += sizeOf(frame);
-                    frame = intactAt(span, (int) (offset - start), firstPosition + offset);
+                int read = read(file, in, frame, 0, Integer.BYTES);
+                int size = sizeOf(frame);
+                frame = size > frame.length ? Arrays.copyOf(frame, size) : frame;
+                read += read(file, in, frame, read, Math.max(0, size - read));
+                if (read < size || size > bytes - offset || !isIntact(frame, size, firstPosition + offset)) {
+                    throw new DamageException(file, "fails its checksum, or ends, at byte " + offset);
                 }
-                // The zeros that stand for missing bytes may happen to be right.
-                if (offset > Math.min(bytes, stored.channel().size())) {
-                    throw new DamageException(file, "ends within a frame");
-                }
+                offset += size;
             }
+        }
+    }
+
+    private static int read(Path file, InputStream in, byte[] into, int from, int count) throws DamageException {
+        try {
+            return in.readNBytes(into, from, count);
+        } catch (IOException e) {
+            throw new DamageException(file, e);
         }
     }
 

@@ -99,7 +99,7 @@ public final class RocksStateMachine implements StateMachine {
     public boolean maintain() {
         opened().flusher().poll();
         opened().warmup().poll();
-        boolean hasRoom = opened().flusher().hasRoom();
+        boolean hasRoom = hasRoom();
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
         metrics.update(
@@ -109,6 +109,11 @@ public final class RocksStateMachine implements StateMachine {
         metrics.update(opened().shard().agreement());
         metrics.warming(!opened().warmup().isOver());
         return hasRoom;
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return opened().flusher().hasRoom();
     }
 
     @Override

@@ -6,29 +6,31 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of index entries, by hash and then newest first. It ends with each block's first hash, the number of blocks,
- * and a checksum of those. They are held in memory, so a search reads one block.
+ * A file of index entries, by hash and then newest first. With its {@link RunContents} a search reads one block, and one
+ * more for each time that the run has doubled since those stopped growing.
  */
 final class Run implements AutoCloseable {
     static final String SUFFIX = ".run";
-    static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private final StoredFile file;
-    private final long[] firstHashes;
+    private final RunContents contents;
 
-    private Run(StoredFile file, long[] firstHashes) {
+    private Run(StoredFile file, RunContents contents) {
         this.file = file;
-        this.firstHashes = firstHashes;
+        this.contents = contents;
     }
 
     static Run open(Path path) throws IOException {
+        return open(path, RunContents.MOST_HASHES);
+    }
+
+    static Run open(Path path, int mostHashes) throws IOException {
         StoredFile file = StoredFile.open(path);
         try {
-            return new Run(file, readFirstHashes(file));
+            return new Run(file, RunContents.read(file, mostHashes));
         } catch (IOException e) {
             file.close();
             throw e;
@@ -41,12 +43,6 @@ final class Run implements AutoCloseable {
         }
     }
 
-    static int checksumOfEnd(ByteBuffer end) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(end.slice(0, end.capacity() - Integer.BYTES));
-        return (int) checksum.getValue();
-    }
-
     StoredFile file() {
         return file;
     }
@@ -56,20 +52,17 @@ final class Run implements AutoCloseable {
     }
 
     int blocks() {
-        return firstHashes.length;
+        return contents.blocks();
     }
 
     long bytes() {
-        return (long) blocks() * (IndexBlock.BYTES + Long.BYTES) + TRAILER_BYTES;
+        return (long) blocks() * (IndexBlock.BYTES + Long.BYTES) + RunContents.TRAILER_BYTES;
     }
 
     /** The first result that is not null, among the positions that have the hash. */
     <T> @Nullable T find(long hash, ByteBuffer block, LongFunction<@Nullable T> confirm) throws IOException {
-        for (int number = Math.max(0, countBelow(blocks(), i -> firstHashes[i] < hash) - 1);
-                number < blocks() && firstHashes[number] <= hash;
-                number++) {
-            file.read(block.clear(), (long) number * IndexBlock.BYTES);
-            int count = IndexBlock.checkedCount(block, 0, number, file.path());
+        for (int number = firstBlockOf(hash, block); contents.mayReach(number, hash); number++) {
+            int count = read(number, block);
             int entry = countBelow(count, i -> IndexBlock.hash(block, i * IndexBlock.ENTRY_BYTES) < hash);
             for (; entry < count && IndexBlock.hash(block, entry * IndexBlock.ENTRY_BYTES) == hash; entry++) {
                 T found = confirm.apply(IndexBlock.position(block, entry * IndexBlock.ENTRY_BYTES));
@@ -77,8 +70,32 @@ final class Run implements AutoCloseable {
                     return found;
                 }
             }
+            if (entry < count) {
+                break;
+            }
         }
         return null;
+    }
+
+    /** The last block that begins below the hash, or the first of all. */
+    private int firstBlockOf(long hash, ByteBuffer block) throws IOException {
+        int low = contents.strideOf(hash);
+        for (int high = Math.min(low + contents.stride(), blocks()); high - low > 1; ) {
+            int middle = (low + high) >>> 1;
+            read(middle, block);
+            if (IndexBlock.hash(block, 0) < hash) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns how many entries it has. */
+    private int read(int number, ByteBuffer block) throws IOException {
+        file.read(block.clear(), (long) number * IndexBlock.BYTES);
+        return IndexBlock.checkedCount(block, 0, number, file.path());
     }
 
     @Override
@@ -86,7 +103,7 @@ final class Run implements AutoCloseable {
         file.close();
     }
 
-    private static int countBelow(int count, IntPredicate isBelow) {
+    static int countBelow(int count, IntPredicate isBelow) {
         int low = 0;
         for (int high = count; low < high; ) {
             int middle = (low + high) >>> 1;
@@ -97,20 +114,5 @@ final class Run implements AutoCloseable {
             }
         }
         return low;
-    }
-
-    private static long[] readFirstHashes(StoredFile file) throws IOException {
-        int blocks = (int) (file.channel().size() / (IndexBlock.BYTES + Long.BYTES));
-        ByteBuffer end =
-                file.read(ByteBuffer.allocate(blocks * Long.BYTES + TRAILER_BYTES), (long) blocks * IndexBlock.BYTES);
-        int trailer = blocks * Long.BYTES;
-        if (end.limit() < end.capacity()
-                || end.getInt(trailer) != blocks
-                || end.getInt(trailer + Integer.BYTES) != checksumOfEnd(end)) {
-            throw new DamageException(file.path(), "fails its checksum at the end");
-        }
-        long[] hashes = new long[blocks];
-        end.asLongBuffer().get(hashes);
-        return hashes;
     }
 }

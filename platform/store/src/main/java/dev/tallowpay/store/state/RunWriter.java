@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.LongStream;
 
 /** Writes a {@link Run}. */
 final class RunWriter implements EntrySink {
@@ -12,7 +11,6 @@ final class RunWriter implements EntrySink {
 
     private final SyncedOutput out;
     private final ByteBuffer blocks = ByteBuffer.allocate(BLOCKS_AT_ONCE * IndexBlock.BYTES);
-    private final LongStream.Builder firstHashes = LongStream.builder();
     private int sealedBlocks;
     private int blockAt;
     private int count;
@@ -26,7 +24,7 @@ final class RunWriter implements EntrySink {
         try (SyncedOutput out = new SyncedOutput(file, 0)) {
             RunWriter writer = new RunWriter(out);
             entries.giveTo(writer);
-            writer.finish();
+            writer.finish(file);
             return Run.open(file);
         } catch (IOException e) {
             Files.deleteIfExists(file);
@@ -36,9 +34,6 @@ final class RunWriter implements EntrySink {
 
     @Override
     public void add(long hash, long position) throws IOException {
-        if (count == 0) {
-            firstHashes.add(hash);
-        }
         IndexBlock.put(blocks, blockAt + count * IndexBlock.ENTRY_BYTES, hash, position);
         if (++count == IndexBlock.ENTRIES) {
             seal();
@@ -55,15 +50,14 @@ final class RunWriter implements EntrySink {
         }
     }
 
-    private void finish() throws IOException {
+    private void finish(Path file) throws IOException {
         if (count > 0) {
             seal();
         }
         out.write(blocks.slice(0, blockAt));
-        ByteBuffer end = ByteBuffer.allocate(sealedBlocks * Long.BYTES + Run.TRAILER_BYTES);
-        firstHashes.build().forEach(end::putLong);
-        end.putInt(sealedBlocks);
-        out.write(end.putInt(Run.checksumOfEnd(end)).flip());
+        try (StoredFile written = StoredFile.open(file)) {
+            RunContents.write(written, sealedBlocks, out);
+        }
         out.sync();
     }
 }

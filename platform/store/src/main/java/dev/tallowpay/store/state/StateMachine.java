@@ -58,6 +58,9 @@ public interface StateMachine extends AutoCloseable {
      */
     boolean maintain();
 
+    /** What {@link #maintain} would return, without the upkeep. */
+    boolean hasRoom();
+
     /** Facts for an operator. */
     Map<String, Object> status();
 

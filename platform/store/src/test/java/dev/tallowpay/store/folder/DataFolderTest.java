@@ -1,6 +1,7 @@
 package dev.tallowpay.store.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Mark;
@@ -37,5 +38,16 @@ class DataFolderTest {
 
         assertThat(folder.damaged().resolve("log/segment")).hasContent("older");
         assertThat(folder.damaged().resolve("log.2/segment")).hasContent("newer");
+    }
+
+    @Test
+    void aLabelledStateWithoutALineageIsDamagedAndNotOfAnEarlierRelease(@TempDir Path dir) throws IOException {
+        DataFolder folder = new DataFolder(dir, Seat.of(1, 0));
+        Path database = Files.createDirectories(folder.state().resolve("db"));
+        folder.claim(folder.lineage());
+
+        Files.delete(database.resolve("lineage"));
+
+        assertThatThrownBy(folder::lineage).isInstanceOf(DamagedFolderException.class);
     }
 }

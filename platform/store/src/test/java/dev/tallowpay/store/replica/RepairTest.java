@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.store.state.Mishaps;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -86,6 +87,21 @@ class RepairTest {
             StateFiles.verify(file(replica, ".journal"));
             StateFiles.verify(file(replica, ".sst"));
         }
+    }
+
+    @Test
+    void threeLostLineagesAreToldAgainFromWholeLogs() throws IOException {
+        shard.ask(increment("k"));
+        eventually().until(this::allHaveApplied);
+        for (TestReplica replica : shard.replicas()) {
+            replica.stop();
+        }
+        for (TestReplica replica : List.copyOf(shard.replicas())) {
+            Files.write(file(replica, "lineage"), new byte[0]);
+            shard.restart(replica);
+        }
+
+        assertThat(shard.count()).isEqualTo(1);
     }
 
     private Path file(TestReplica replica, String suffix) throws IOException {

@@ -86,8 +86,8 @@ final class Agreement {
         if (earlier.isEmpty() && next.equals(base)) {
             return new Made(base);
         }
-        ClusterMap proposal =
-                voters.equals(all) ? earlier.orElse(next) : earlier.orElse(next).withBreak();
+        ClusterMap agreed = earlier.orElse(next).asAgreed();
+        ClusterMap proposal = voters.equals(all) ? agreed : agreed.withBreak();
         if (earlier.isEmpty()) {
             proposed = proposal;
         }

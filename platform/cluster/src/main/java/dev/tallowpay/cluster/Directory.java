@@ -75,6 +75,11 @@ public final class Directory {
      * the others hear from their peers.
      */
     public ClusterMap change(UnaryOperator<ClusterMap> change) {
+        if (!underWay) {
+            rivalryAmong(otherSide()).ifPresent(clash -> {
+                throw new InputException(clash);
+            });
+        }
         Agreement agreement = new Agreement(change, gone, ThreadLocalRandom.current());
         long heardAt = System.nanoTime();
         while (true) {
@@ -116,7 +121,23 @@ public final class Directory {
 
     /** If some node holds a map of another history than this folder's: where, and the way on. */
     public Optional<String> rivalry() {
-        List<Slot> slots = witnesses();
+        return rivalryAmong(
+                Stream.concat(witnesses().stream(), otherSide().stream()).toList());
+    }
+
+    /** The replicas of a side that this host's nodes have met after a split. */
+    private List<Slot> otherSide() {
+        try {
+            return folder.maps().rival().stream()
+                    .flatMap(map -> map.inForce(Tier.STORE).stream())
+                    .map(cluster::slot)
+                    .toList();
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + folder.maps().dir(), e);
+        }
+    }
+
+    private Optional<String> rivalryAmong(List<Slot> slots) {
         List<Optional<ClusterMap>> answers = Consoles.each(slots, slot -> exchange(slot, Optional.empty()));
         return IntStream.range(0, slots.size())
                 .filter(index ->
@@ -174,7 +195,9 @@ public final class Directory {
     /** An edit of a stopped folder gives way to the same version of the running cluster. */
     private boolean supersedesOwn(ClusterMap map) {
         ClusterMap own = cluster.map();
-        return map.follows(own) || (map.lineage().equals(own.lineage()) && (map.equals(own) || !cluster.anyRunning()));
+        return map.follows(own)
+                || map.equals(own)
+                || (map.version() == own.version() && map.lineage().includes(own.lineage()) && !cluster.anyRunning());
     }
 
     private void keep(ClusterMap map) {

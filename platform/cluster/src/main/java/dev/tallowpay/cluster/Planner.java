@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -52,12 +53,13 @@ public final class Planner {
                             .formatted(stores / Roster.REPLICAS, stores));
         }
         List<Machine> machines = machines(topology);
+        ClusterMap named = new Renaming(map, topology.hosts()).applied();
         List<Posting> next = new ArrayList<>();
         for (Tier tier : Tier.values()) {
             TierPlan plan = topology.tier(tier);
-            List<Posting> inForce = map.inForce(tier);
-            List<Posting> intended = map.intended(tier);
-            List<Machine> hosts = Dealer.deal(map, tier, machines, plan.slots());
+            List<Posting> inForce = named.inForce(tier);
+            List<Posting> intended = named.intended(tier);
+            List<Machine> hosts = Dealer.deal(named, tier, machines, plan.slots());
             inForce.stream().skip(plan.slots()).forEach(node -> next.add(node.withStage(Stage.LEAVING)));
             for (int index = 0; index < plan.slots(); index++) {
                 Machine host = hosts.get(index);
@@ -107,6 +109,26 @@ public final class Planner {
         });
         next.sort(Comparator.comparing(Posting::tier).thenComparingInt(Posting::index));
         return map.with(PortNumbers.missing(next, freePorts));
+    }
+
+    /**
+     * The map's hosts once these seats have gone to a host of the topology. They gain it, and lose the seats' old hosts if
+     * the topology no longer has them. Otherwise the next plan would move the replicas back.
+     */
+    public static List<Machine> machinesWith(Machine host, ClusterMap map, Set<Posting> seats, Topology topology) {
+        List<String> order = topology.hosts().stream().map(Host::name).toList();
+        if (seats.isEmpty() || map.machines().contains(host)) {
+            return map.machines();
+        }
+        return Stream.concat(
+                        map.machines().stream()
+                                .filter(old -> !old.name().equals(host.name()))
+                                .filter(old -> order.contains(old.name())
+                                        || !host.tiers().containsAll(old.tiers())
+                                        || seats.stream().map(Posting::host).noneMatch(old.name()::equals)),
+                        Stream.of(host))
+                .sorted(Comparator.comparingInt(machine -> order.indexOf(machine.name())))
+                .toList();
     }
 
     private static Posting newNode(Tier tier, int index, Machine host) {

@@ -6,6 +6,7 @@ import dev.tallowpay.node.map.BallotBox;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Machine;
 import dev.tallowpay.node.map.MapFolder;
+import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.node.map.Motion;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Vote;
@@ -68,7 +69,9 @@ class AgreementTest {
 
     @Test
     void aMajorityLeavesNoBreakWhateverTheOperatorSays() {
-        assertThat(made(attempt(reseat(1, "a"), Set.of("b", "c"), "a", "c")).breaks())
+        assertThat(made(attempt(reseat(1, "a"), Set.of("b", "c"), "a", "c"))
+                        .lineage()
+                        .breaks())
                 .isEmpty();
     }
 
@@ -76,15 +79,33 @@ class AgreementTest {
     void twoSidesThatWereEachToldToGoOnAloneNeverTakeEachOthersMap() {
         ClusterMap onA = made(attempt(reseat(1, "a"), Set.of("b", "c"), "a"));
         ClusterMap onB = made(attempt(reseat(0, "b"), Set.of("a", "c"), "b"));
-        ClusterMap laterOnB = reseat(2, "b").apply(onB);
+        ClusterMap laterOnB = reseat(2, "b").apply(onB).asAgreed();
         tell("a", onA);
         tell("b", laterOnB);
 
         assertThat(List.of(onA, onB, laterOnB)).allMatch(map -> map.follows(first));
-        assertThat(List.of(onB, laterOnB, reseat(2, "b").andThen(reseat(0, "b")).apply(first)))
+        assertThat(List.of(
+                        onB,
+                        laterOnB,
+                        reseat(2, "b").andThen(reseat(0, "b")).apply(first).asAgreed()))
                 .allMatch(map -> map.isRivalOf(onA) && map.lineage().isSplitFrom(onA.lineage()));
         assertThat(new Agreement(map -> map, Set.of(), random).attempt(onA, motion -> votes(HOSTS, motion)))
                 .isEqualTo(new Agreement.Rival("b"));
+    }
+
+    @Test
+    void noNumberOfEditsOnAHostThatMissedAChangeOutranksIt() {
+        ClusterMap agreed = made(attempt(reseat(2, "a"), Set.of(), "a", "b"));
+        ClusterMap stale = first;
+        for (int edit = 0; edit < 3; edit++) {
+            stale = MapText.parse(MapText.format(reseat(edit, "d").apply(stale)));
+
+            assertThat(stale.follows(first)).isTrue();
+            assertThat(stale.follows(agreed)).isFalse();
+            assertThat(stale.lineage().isSplitFrom(agreed.lineage())).isFalse();
+        }
+        assertThat(reseat(0, "d").apply(agreed).follows(reseat(0, "d").apply(first)))
+                .isTrue();
     }
 
     @Test

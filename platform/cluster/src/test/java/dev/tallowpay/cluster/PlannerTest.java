@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Machine;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Tier;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,7 +56,8 @@ class PlannerTest {
 
     @Test
     void aNodeThatMovesWithinOneAddressGetsOtherPorts() throws IOException {
-        ClusterMap planned = plan(Planner.first(topology(3, 6, ABC), 20_000), topology(3, 6, ABC.replace("a:", "z:")));
+        ClusterMap planned =
+                plan(Planner.first(topology(3, 6, ABC), 20_000), topology(3, 6, ABC.replace("a:", "y: 10.0.0.1, z:")));
 
         assertThat(planned.arrivals()).hasSize(5);
         assertThat(planned.postings().stream().flatMapToInt(PortNumbers::of)).doesNotHaveDuplicates();
@@ -67,6 +71,35 @@ class PlannerTest {
         assertThatThrownBy(() -> plan(planned.listing(planned.arrivals()), small))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("groups can only be added");
+    }
+
+    @Test
+    void theNodesOfAHostThatIsOnlyRenamedKeepTheirProcesses() throws IOException {
+        ClusterMap first = Planner.first(topology(3, 6, ABC), 20_000);
+        ClusterMap planned = plan(first, topology(3, 6, ABC.replace("a:", "z:")));
+
+        assertThat(planned.postings())
+                .zipSatisfy(
+                        first.postings(),
+                        (now, before) -> assertThat(now.isSameProcessAs(before)).isTrue())
+                .extracting(Posting::host)
+                .containsOnly("z", "b", "c");
+    }
+
+    @Test
+    void aSeatThatWasGivenToANewHostIsNotPlannedBack() throws IOException {
+        ClusterMap first = Planner.first(topology(1, 3, ABC), 20_000);
+        Topology edited = topology(1, 3, ABC.replace("c: 10.0.0.3", "d: 10.0.0.4"));
+        Posting lost = first.inForce(Tier.STORE).getLast();
+        Machine host = edited.hosts().getLast().asMachine();
+        ClusterMap next = first.with(
+                Planner.machinesWith(host, first, Set.of(lost), edited),
+                Planner.reseat(first, Map.of(lost, host), _ -> 30_000).postings(),
+                first.slots());
+
+        Topology unedited = new Layout(next, topology(1, 3, ABC)).intendedTopology();
+        assertThat(unedited).isEqualTo(edited);
+        assertThat(plan(next, unedited)).isSameAs(next);
     }
 
     @Test

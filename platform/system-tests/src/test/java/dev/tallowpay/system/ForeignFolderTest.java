@@ -96,6 +96,11 @@ class ForeignFolderTest {
             Folders.delete(stores.folder(2));
             stores.control().up();
             stores.assertKept("common", 10);
+
+            stores.stop(2);
+            Stores.put(dir.resolve("earlier-life"), stores.folder(2));
+            Shell.tallowpay("replace", "--dir", dir.resolve("own"), "store-2").ok();
+            assertThat(dir.resolve("own/store-2.refused-2/log")).isNotEmptyDirectory();
         }
     }
 

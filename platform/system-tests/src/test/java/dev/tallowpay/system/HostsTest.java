@@ -27,6 +27,11 @@ class HostsTest extends CommandTest {
                 Files.readString(dir.resolve("t.yaml"))
                         .replace("c: 127.0.0.4", "d: 127.0.0.5")
                         .replace("pricing: 2", "pricing: 3"));
+        Path mistyped = Files.writeString(
+                dir.resolve("mistyped.yaml"),
+                Files.readString(next).replace("tls: true", "gateway_certificate: {chain: none.pem, key: none.key}"));
+        assertRefused("cannot read", "apply", "--dir", dir.resolve("a"), "--topology", mistyped);
+        assertThat(Cluster.open(dir.resolve("a")).map().arrivals()).isEmpty();
         List<ProcessHandle> leaving = List.of(process(Cluster.open(c), "store-2"), process(Cluster.open(c), "store-5"));
         try (TestCluster cluster = TestCluster.up(Cluster.open(dir.resolve("a")))) {
             Shoppers shoppers = new Shoppers(cluster);

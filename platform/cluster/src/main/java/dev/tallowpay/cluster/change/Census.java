@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -127,10 +129,26 @@ public final class Census {
                 && facts.path("generation").asInt() == node.generation();
     }
 
+    boolean refusesItsFolder(Posting replica) {
+        return facts(replica).path("role").asText().equals("refused");
+    }
+
     boolean hasLeader(int group) {
         return replicas(group)
                 .map(this::facts)
                 .anyMatch(facts -> facts.path("role").asText().equals("leader"));
+    }
+
+    /** Throws if one of these groups is known to have lost history, for it then neither gives slots nor takes any. */
+    void requireHistory(IntPredicate groups) {
+        answers.forEach((node, facts) -> {
+            if (groups.test(node.group()) && facts.has("history_lost")) {
+                throw new InputException(
+                        "store group %d has lost history, so no slots can move: %s. Put its newest data back or run 'accept-loss', and then 'apply'"
+                                .formatted(
+                                        node.group(), facts.get("history_lost").asText()));
+            }
+        });
     }
 
     /** In a few words, for a node that is not ready. */

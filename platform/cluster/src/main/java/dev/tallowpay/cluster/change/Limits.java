@@ -3,6 +3,7 @@ package dev.tallowpay.cluster.change;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Host;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Renaming;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Posting;
@@ -29,6 +30,9 @@ final class Limits {
                 .orElse(cluster.slots(Tier.GATEWAY).getFirst().url().getPort());
         requireSame("base_port", basePort, next.basePort().orElse(basePort));
         checkHosts(cluster, next.hosts());
+        cluster.host().flatMap(new Renaming(cluster.map(), next.hosts())::of).ifPresent(name -> {
+            throw new InputException("this host is called %1$s in the topology; add --host %1$s".formatted(name));
+        });
         Optional<String> stranger = cluster.host()
                 .filter(name -> next.hosts().stream().map(Host::name).noneMatch(name::equals));
         if (stranger.isPresent() && !cluster.hasBeenHost(stranger.get())) {
@@ -49,7 +53,7 @@ final class Limits {
     /** A holder that has begun to take a seat may vote already, so a plan cannot simply forget it. */
     static void checkSeats(ClusterMap map, ClusterMap planned) {
         for (Posting node : map.arrivals()) {
-            if (node.stage() == Stage.INCOMING && !planned.postings().contains(node)) {
+            if (node.stage() == Stage.INCOMING && planned.postings().stream().noneMatch(node::isSameProcessAs)) {
                 throw new InputException(
                         "%s is on its way to host %s; finish that with the earlier topology first, or give it up with 'replace %s'"
                                 .formatted(node.name(), node.host(), node.name()));

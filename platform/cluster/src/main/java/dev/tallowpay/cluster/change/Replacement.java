@@ -16,6 +16,9 @@ import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +66,9 @@ public final class Replacement {
         try (FreePorts ports = new FreePorts(cluster.topology())) {
             List<Posting> holders = reseat(named, machine, ports);
             directory.tell(cluster.slots(Tier.STORE));
+            if (machine.isPresent() && Cluster.wantedTopology(cluster.dir()).equals(cluster.intendedTopology())) {
+                cluster.adopt(cluster.intendedTopology());
+            }
             cluster.kill(named.stream()
                     .filter(old -> !holders.contains(old))
                     .map(cluster::slot)
@@ -130,7 +136,15 @@ public final class Replacement {
                         seats.put(old, place);
                     }
                 }
-                return obstacles.isEmpty() ? Planner.reseat(map, seats, ports.beside(map)) : map;
+                if (!obstacles.isEmpty()) {
+                    return map;
+                }
+                return map.with(
+                        machine.map(host -> Planner.machinesWith(
+                                        host, map, seats.keySet(), Cluster.wantedTopology(cluster.dir())))
+                                .orElse(map.machines()),
+                        Planner.reseat(map, seats, ports.beside(map)).postings(),
+                        map.slots());
             });
             if (obstacles.isEmpty()) {
                 return holders(next, named);
@@ -157,6 +171,11 @@ public final class Replacement {
             Census census = new Census(
                     cluster, consoles, holders.stream().flatMap(this::group).toList());
             holders.forEach(holder -> declare(holder, census));
+            holders.stream()
+                    .filter(holder -> cluster.isLocal(holder)
+                            && census.refusesItsFolder(holder)
+                            && census.hasLeader(holder.group()))
+                    .forEach(holder -> setFolderAside(holder, census));
             List<String> obstacles = holders.stream()
                     .flatMap(holder -> obstacle(holder, census).stream())
                     .toList();
@@ -168,6 +187,24 @@ public final class Replacement {
             }
             patience.waitFor(obstacles, () -> "See 'status' for the other replicas.");
         }
+    }
+
+    /** A link or a mount point is left as it is, for the new data would land on another disk. */
+    private void setFolderAside(Posting holder, Census census) {
+        Path folder = cluster.dataDir(cluster.slot(holder));
+        Path aside = folder.resolveSibling(holder.name() + ".refused-" + holder.generation());
+        String wayOn = "%s cannot use its folder. Stop it, give it an empty one, and start it"
+                .formatted(census.describe(holder));
+        if (Files.isSymbolicLink(folder)) {
+            throw new ClusterException(wayOn);
+        }
+        cluster.stop(List.of(cluster.slot(holder)));
+        try {
+            Files.move(folder, aside, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ClusterException(wayOn + ". It cannot be set aside", e);
+        }
+        progress.accept("%s refuses its folder, which is now %s".formatted(holder.name(), aside));
     }
 
     private Optional<String> obstacle(Posting holder, Census census) {

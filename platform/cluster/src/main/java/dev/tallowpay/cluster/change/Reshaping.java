@@ -3,10 +3,12 @@ package dev.tallowpay.cluster.change;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.FreePorts;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Planner;
+import dev.tallowpay.cluster.Rehearsal;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.grow.Growth;
@@ -49,30 +51,68 @@ public final class Reshaping {
         }
         Limits.check(cluster, topology);
         new Conformity(cluster).requireSupport();
+        Rehearsal.ofCertificates(cluster, topology);
+        if (topology.shards() > cluster.topology().shards()) {
+            Census.ofStores(cluster).requireHistory(_ -> true);
+        }
         Topology before = cluster.settings();
         List<Slot> nodesBefore = cluster.slots();
         try (FreePorts ports = new FreePorts(topology)) {
-            describe(directory.change(map -> plan(map, ports)));
-            cluster.stop(demoted(before));
-            cluster.adopt(topology);
-            new Steps(cluster, directory, this::requireSamePlan, progress).run();
+            ClusterMap planned = directory.change(map -> plan(map, ports));
+            try {
+                carryOut(planned, before, nodesBefore);
+            } catch (InputException e) {
+                // Bad input means that nothing has changed.
+                throw new ClusterException("the change is not finished: " + e.getMessage());
+            }
         }
-        // Every host telling every node would grow with the square of the cluster.
-        List<Posting> kept = cluster.map().postings();
-        directory.tell(Stream.concat(
-                        cluster.localSlots().stream(),
-                        nodesBefore.stream().filter(slot -> kept.stream().noneMatch(slot.posting()::isSameProcessAs)))
-                .toList());
-        new Departures(cluster, progress).await();
-        new Growth(cluster, directory, progress).run();
-        // A plan that was taken back leaves as little to do as one that was carried out.
-        directory.change(this::requireSamePlan);
 
         if (Stream.of(Tier.values())
                 .anyMatch(tier -> !before.tier(tier)
                         .withNodes(0, 0)
                         .equals(topology.tier(tier).withNodes(0, 0)))) {
             progress.accept("Nodes that were running get their new settings when they next start");
+        }
+    }
+
+    private void carryOut(ClusterMap planned, Topology before, List<Slot> nodesBefore) {
+        describe(planned);
+        cluster.stop(demoted(before));
+        cluster.adopt(topology);
+        new Steps(cluster, directory, this::requireSamePlan, progress).run();
+        List<Posting> kept = cluster.map().postings();
+        directory.tell(nodesBefore.stream()
+                .filter(slot -> kept.stream().noneMatch(slot.posting()::isSameProcessAs))
+                .toList());
+        awaitUptake(new Uptake(
+                cluster.map().version(),
+                planned.arrivals().stream().map(Posting::address).collect(Collectors.toSet())));
+        new Departures(cluster, progress).await();
+        new Growth(
+                        cluster,
+                        directory,
+                        group -> Census.ofStores(cluster).requireHistory(other -> other == group),
+                        progress)
+                .run();
+        // A plan that was taken back leaves as little to do as one that was carried out.
+        directory.change(this::requireSamePlan);
+    }
+
+    private void awaitUptake(Uptake uptake) {
+        Consoles consoles = new Consoles(cluster);
+        Patience patience = new Patience(progress);
+        List<Posting> nodes = cluster.map().inForce();
+        for (boolean told = false; !nodes.isEmpty(); told = true) {
+            Census census = new Census(cluster, consoles, nodes);
+            nodes = uptake.laggards(census, nodes);
+            directory.tell(nodes.stream().map(cluster::slot).toList());
+            if (told && !nodes.isEmpty()) {
+                patience.waitFor(
+                        nodes.stream()
+                                .map(node -> uptake.describe(census, node))
+                                .toList(),
+                        () -> "Their logs say why. Put that right, and run 'apply' again.");
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.Slots;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Evens the slots out over the cluster's groups, one move at a time. It keeps nothing: a move is in its source's log and goes
@@ -24,11 +25,17 @@ public final class Growth {
     private final Cluster cluster;
     private final Consumer<String> progress;
     private final Directory directory;
+    private final IntConsumer groupCheck;
     private Placement published;
 
-    /** The nodes' map must list all the topology's groups, and they must be running. */
-    public Growth(Cluster cluster, Directory directory, Consumer<String> progress) {
+    /**
+     * The nodes' map must list all the topology's groups, and they must be running.
+     *
+     * @param groupCheck throws if a group cannot take part in a move
+     */
+    public Growth(Cluster cluster, Directory directory, IntConsumer groupCheck, Consumer<String> progress) {
         this.cluster = cluster;
+        this.groupCheck = groupCheck;
         this.progress = progress;
         this.directory = directory;
         published = Placement.of(cluster.slotTable());
@@ -74,6 +81,8 @@ public final class Growth {
             }
             if (giving.hasMove() && now - reportedAt >= REPORT_EVERY.toNanos()) {
                 reportedAt = now;
+                groupCheck.accept(group);
+                groupCheck.accept(giving.getMove().getTarget());
                 publish(giving);
                 progress.accept("Store group %d: %d MiB to read, %d slots to hand over"
                         .formatted(

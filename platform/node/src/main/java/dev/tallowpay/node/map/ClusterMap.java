@@ -18,11 +18,8 @@ import java.util.zip.CRC32C;
  * The cluster's directory: which nodes exist, where they listen, and which are to come or go. It only says where to
  * look. Each store group's own log says who its members are and which slots it holds, so a stale map costs time and
  * never a right answer.
- *
- * @param breaks as in {@link Lineage}
  */
-public record ClusterMap(
-        int version, List<Machine> machines, List<Posting> postings, SlotTable slots, List<Long> breaks) {
+public record ClusterMap(Lineage lineage, List<Machine> machines, List<Posting> postings, SlotTable slots) {
     public ClusterMap {
         postings = postings.stream()
                 .sorted(Comparator.comparing(Posting::tier)
@@ -32,22 +29,22 @@ public record ClusterMap(
     }
 
     public ClusterMap(int version, List<Machine> machines, List<Posting> postings, SlotTable slots) {
-        this(version, machines, postings, slots, List.of());
+        this(new Lineage(version, version, List.of()), machines, postings, slots);
     }
 
     /** Names a map: its version, and then a checksum. */
     public long stamp() {
         CRC32C checksum = new CRC32C();
         checksum.update(MapText.format(this).getBytes(UTF_8));
-        return (long) version << Integer.SIZE | checksum.getValue();
+        return (long) version() << Integer.SIZE | checksum.getValue();
     }
 
     static int versionOf(long stamp) {
         return (int) (stamp >> Integer.SIZE);
     }
 
-    public Lineage lineage() {
-        return new Lineage(version, breaks);
+    public int version() {
+        return lineage.version();
     }
 
     public boolean follows(ClusterMap earlier) {
@@ -59,16 +56,14 @@ public record ClusterMap(
         return !equals(other) && !follows(other) && !other.follows(this);
     }
 
+    /** This version, as the hosts are to vote on it. Until then a new version counts as an edit. */
+    public ClusterMap asAgreed() {
+        return new ClusterMap(lineage.asAgreed(), machines, postings, slots);
+    }
+
     /** This version, as decided without a majority. */
     public ClusterMap withBreak() {
-        return !breaks.isEmpty() && versionOf(breaks.getLast()) == version
-                ? this
-                : new ClusterMap(
-                        version,
-                        machines,
-                        postings,
-                        slots,
-                        Stream.concat(breaks.stream(), Stream.of(stamp())).toList());
+        return new ClusterMap(lineage.withBreak(stamp()), machines, postings, slots);
     }
 
     public List<Posting> inForce() {
@@ -103,9 +98,9 @@ public record ClusterMap(
 
     /** The next version, or this one if nothing differs. */
     public ClusterMap with(List<Machine> nextMachines, List<Posting> nextPostings, SlotTable nextSlots) {
-        return new ClusterMap(version, nextMachines, nextPostings, nextSlots, breaks).equals(this)
+        return new ClusterMap(lineage, nextMachines, nextPostings, nextSlots).equals(this)
                 ? this
-                : new ClusterMap(version + 1, nextMachines, nextPostings, nextSlots, breaks);
+                : new ClusterMap(lineage.next(), nextMachines, nextPostings, nextSlots);
     }
 
     public ClusterMap with(List<Posting> next) {

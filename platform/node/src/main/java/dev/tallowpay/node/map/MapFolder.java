@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 public record MapFolder(Path dir) {
     private static final Pattern NAME = Pattern.compile("\\p{XDigit}{16}");
+    private static final String RIVAL = ".rival";
 
     public Optional<ClusterMap> read() throws IOException {
         while (true) {
@@ -57,6 +58,16 @@ public record MapFolder(Path dir) {
                 || (stamps.getLast() != stamp && ClusterMap.versionOf(stamps.getLast()) <= map.version())) {
             replace(stamps.stream().filter(other -> other != stamp).toList(), map);
         }
+    }
+
+    /** Keeps a map of the other side of a split, which says where that side's nodes are. */
+    void noteRival(String text) throws IOException {
+        write(dir.resolve(RIVAL), text);
+    }
+
+    public Optional<ClusterMap> rival() throws IOException {
+        Path file = dir.resolve(RIVAL);
+        return Files.exists(file) ? Optional.of(MapText.parse(Files.readString(file))) : Optional.empty();
     }
 
     private void replace(List<Long> old, ClusterMap map) throws IOException {

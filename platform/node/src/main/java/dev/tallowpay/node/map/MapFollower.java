@@ -75,7 +75,7 @@ public final class MapFollower {
         long stamp = first.stamp();
         byte[] text = MapText.format(first).getBytes(UTF_8);
         rpc.loop().execute(() -> {
-            rpc.maps().judgeBy((next, held) -> judge(lineage(next), lineage(held), exit));
+            rpc.maps().judgeBy((next, held) -> judge(next, lineage(held), exit));
             rpc.maps().onNewer(next -> {
                 newest = next;
                 thread.execute(() -> adopt(next, rpc, dismissal));
@@ -115,17 +115,30 @@ public final class MapFollower {
     }
 
     /** Both sides of a split may have confirmed writes, and a node that calls both would answer from either. */
-    private boolean judge(Lineage offered, Lineage held, IntConsumer exit) {
+    private boolean judge(byte[] text, Lineage held, IntConsumer exit) {
+        Lineage offered = lineage(text);
         if (offered.isSplitFrom(held)) {
             LOG.log(
                     Level.ERROR,
                     "stopping: the cluster has split, for hosts that a command was told to go on without have changed"
                             + " the map too. 'status' says how to go on");
+            thread.execute(() -> noteRival(text));
             after(NOTICE, () -> exit.accept(1));
-        } else if (offered.equals(held)) {
-            LOG.log(Level.WARNING, "another node has a different map of version {0}; see status", held.version());
+        } else if (offered.version() >= held.version() && !offered.follows(held)) {
+            LOG.log(
+                    Level.WARNING,
+                    "another node has a map {0} that was edited while it was stopped; see status",
+                    offered.version());
         }
         return offered.follows(held);
+    }
+
+    private void noteRival(byte[] text) {
+        try {
+            folder.noteRival(new String(text, UTF_8));
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "cannot keep the other side''s map: {0}", e);
+        }
     }
 
     private static Lineage lineage(byte[] text) {

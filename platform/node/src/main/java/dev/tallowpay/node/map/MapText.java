@@ -21,7 +21,12 @@ public final class MapText {
 
     public static String format(ClusterMap map) {
         List<String> lines = new ArrayList<>(List.of(HEADING, "version " + map.version()));
-        map.breaks().forEach(stamp -> lines.add("break " + HexFormat.of().toHexDigits(stamp)));
+        if (map.lineage().agreed() != map.version()) {
+            lines.add("agreed " + map.lineage().agreed());
+        }
+        map.lineage()
+                .breaks()
+                .forEach(stamp -> lines.add("break " + HexFormat.of().toHexDigits(stamp)));
         lines.add("slots " + format(map.slots()));
         for (Machine machine : map.machines()) {
             String tiers = machine.tiers().stream().sorted().map(Tier::label).collect(Collectors.joining(","));
@@ -38,13 +43,11 @@ public final class MapText {
             throw new IllegalArgumentException("it does not begin as a map of this release does");
         }
         try {
-            Lineage lineage = lineage(text);
             return new ClusterMap(
-                    lineage.version(),
+                    lineage(text),
                     facts(lines, "host").map(MapText::machine).toList(),
                     facts(lines, "node").map(MapText::posting).toList(),
-                    parseSlots(facts(lines, "slots").toList().getFirst()),
-                    lineage.breaks());
+                    parseSlots(facts(lines, "slots").toList().getFirst()));
         } catch (IndexOutOfBoundsException | NoSuchElementException e) {
             throw new IllegalArgumentException("a line is missing or cut short", e);
         }
@@ -54,8 +57,10 @@ public final class MapText {
     static Lineage lineage(String text) {
         List<String> head =
                 text.lines().takeWhile(line -> !line.startsWith("slots ")).toList();
+        int version = Integer.parseInt(facts(head, "version").toList().getFirst());
         return new Lineage(
-                Integer.parseInt(facts(head, "version").toList().getFirst()),
+                version,
+                facts(head, "agreed").map(Integer::parseInt).findAny().orElse(version),
                 facts(head, "break").map(HexFormat::fromHexDigitsToLong).toList());
     }
 

@@ -1,0 +1,11 @@
+# `apply` moved slots away from nodes that were stuck on an old map
+
+Found by an independent tester. One host could not resolve a new host's name, so its nodes kept the old map. `apply` moved half the slots to a group that they had never heard of, and exited 0.
+
+**Cause.** `apply` waited for new nodes only, and never asked which map the others used.
+
+**Fix.** Before it moves slots or reports success, it waits until every node that answers uses the new map and can resolve the new nodes' addresses (`Uptake`). It names those that do not.
+
+**Test.** `UptakeTest`.
+
+**Cost and limits.** Each host's command asks every node once. A node that is silent then is not waited for.

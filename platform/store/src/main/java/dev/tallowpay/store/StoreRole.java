@@ -34,6 +34,7 @@ public final class StoreRole {
                 new DataFolder(settings.dataDir(), Seat.of(cluster, node.self().index()));
         try {
             try {
+                folder.takeBack();
                 return open(node, folder, settings);
             } catch (IOException e) {
                 if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {

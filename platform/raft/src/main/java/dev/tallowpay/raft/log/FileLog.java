@@ -81,6 +81,12 @@ public final class FileLog implements Storage, AutoCloseable {
         return log;
     }
 
+    /** Whether the log in this folder, which is not open, has never had an entry or a snapshot. */
+    public static boolean isUnused(Path folder) throws IOException {
+        return Files.notExists(folder)
+                || Recovery.recover(folder, 0).index().last().index() == 0;
+    }
+
     @Override
     public Ballot ballot() {
         return index.ballot();

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.folder;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
@@ -128,15 +129,41 @@ public record DataFolder(Path dir, Seat seat) {
         Folders.create(damaged());
         Files.deleteIfExists(permit());
         for (Path part : List.of(state(), log())) {
-            Path kept = damaged().resolve(part.getFileName());
-            for (int n = 2; Files.exists(kept); n++) {
-                kept = damaged().resolve(part.getFileName() + "." + n);
+            int nth = 1;
+            while (Files.exists(kept(part, nth))) {
+                nth++;
             }
             if (Files.exists(part)) {
-                Files.move(part, kept, StandardCopyOption.ATOMIC_MOVE);
+                Files.move(part, kept(part, nth), StandardCopyOption.ATOMIC_MOVE);
             }
         }
         Folders.sync(damaged());
         Folders.sync(dir);
+    }
+
+    /**
+     * Undoes {@link #setAside} if the rebuild has got nothing yet, and never had. What looked like damage may have been a disk that
+     * failed for a while, under the other replicas too.
+     */
+    public void takeBack() throws IOException {
+        Path keptState = kept(state(), 1);
+        Path keptLog = kept(log(), 1);
+        if (Files.exists(keptState)
+                && Files.exists(keptLog)
+                && Files.notExists(kept(state(), 2))
+                && Files.notExists(kept(log(), 2))
+                && !StateFiles.hasTables(database())
+                && FileLog.isUnused(log())) {
+            Folders.delete(log());
+            Folders.delete(state());
+            Files.move(keptState, state(), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(keptLog, log(), StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(dir);
+            Folders.sync(damaged());
+        }
+    }
+
+    private Path kept(Path part, int nth) {
+        return damaged().resolve(part.getFileName() + (nth == 1 ? "" : "." + nth));
     }
 }

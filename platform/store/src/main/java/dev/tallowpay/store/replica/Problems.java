@@ -2,6 +2,7 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.store.folder.DataFolder;
+import java.nio.file.Files;
 
 /** What a replica tells the operator when it cannot go on by itself. */
 final class Problems {
@@ -23,12 +24,20 @@ final class Problems {
                         + " Put the right folders back";
             case TWO_EMPTY ->
                 "two of the three data folders of " + shard + " are empty or refused, and the third may lack writes"
-                        + " that those two acknowledged. Check the mounts, and put one of them back";
+                        + " that those two acknowledged. Check the mounts, and put one of them back"
+                        + afterDamage(folder);
             case ALL_EMPTY ->
                 "all three data folders of " + shard
                         + " are empty or refused, but it has run before, and a shard begins"
-                        + " empty once only. Check the mounts, or restore the cluster from a backup";
+                        + " empty once only. Check the mounts, or restore the cluster from a backup"
+                        + afterDamage(folder);
         };
+    }
+
+    private static String afterDamage(DataFolder folder) {
+        return Files.exists(folder.damaged())
+                ? ". First restart this replica, which then tries its data in " + folder.damaged() + " again"
+                : "";
     }
 
     static String otherCluster(String peer) {

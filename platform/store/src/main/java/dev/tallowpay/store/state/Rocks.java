@@ -1,7 +1,6 @@
 package dev.tallowpay.store.state;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -42,12 +41,8 @@ record Rocks(RocksDB db, Tuning tuning, Merger merger) implements AutoCloseable 
     /** Without it RocksDB would begin an empty database, and delete the tables. */
     private static void requireListing(Path folder) throws IOException {
         Path current = folder.resolve("CURRENT");
-        if (Files.notExists(current) && Files.isDirectory(folder)) {
-            try (DirectoryStream<Path> tables = Files.newDirectoryStream(folder, "*.sst")) {
-                if (tables.iterator().hasNext()) {
-                    throw new DamageException(current, "is missing");
-                }
-            }
+        if (Files.notExists(current) && StateFiles.hasTables(folder)) {
+            throw new DamageException(current, "is missing");
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -27,6 +28,16 @@ public final class StateFiles {
     public static Path live(Path root) {
         Path replacement = root.resolve("replacement");
         return Files.exists(replacement) ? replacement : root.resolve("db");
+    }
+
+    /** Whether anything was ever flushed to this flat folder. */
+    public static boolean hasTables(Path folder) throws IOException {
+        if (Files.notExists(folder)) {
+            return false;
+        }
+        try (DirectoryStream<Path> tables = Files.newDirectoryStream(folder, "*.sst")) {
+            return tables.iterator().hasNext();
+        }
     }
 
     /** Checks every block of a finished file against its checksum. A file that has none passes. */

@@ -50,4 +50,26 @@ class DataFolderTest {
 
         assertThatThrownBy(folder::lineage).isInstanceOf(DamagedFolderException.class);
     }
+
+    @Test
+    void dataThatWasSetAsideIsTakenBackUnlessTheRebuildHasGotSomething(@TempDir Path dir) throws IOException {
+        DataFolder folder = new DataFolder(dir, Seat.of(1, 0));
+        Path segment = Files.createDirectory(folder.log()).resolve("segment");
+        Path table = Files.createDirectories(folder.state().resolve("db")).resolve("1.sst");
+        Files.writeString(segment, "own");
+        Files.writeString(table, "own");
+        folder.setAside();
+        Files.createDirectories(folder.state().resolve("db"));
+        folder.claim(Lineage.getDefaultInstance());
+
+        folder.takeBack();
+        assertThat(segment).hasContent("own");
+        assertThat(table).hasContent("own");
+
+        folder.setAside();
+        Files.createDirectories(folder.state().resolve("db"));
+        Files.writeString(table, "a peer's");
+        folder.takeBack();
+        assertThat(table).hasContent("a peer's");
+    }
 }

@@ -99,6 +99,6 @@ After a cold start of three hosts with one missing, which had held one of only t
 
 ## Not covered
 
-- Two commands that give one generation to two addresses, on both sides of a partition, make two replicas with one number. The simulation does not try that.
+- Two commands that give one generation to two addresses, on both sides of a partition, made two replicas with one number, until [versions of the map were agreed](record-K3-two-maps-one-version.md).
 - A group whose leaders change more often than every 30 s votes nobody out.
 - A replica that answers but cannot write, as on a full disk, keeps its vote.

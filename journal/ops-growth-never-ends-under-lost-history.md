@@ -6,6 +6,6 @@ Found by an independent tester. `apply` added a group beside one that had been r
 
 **Fix.** `apply` refuses to add groups while any has lost history. During a move it asks both ends, and stops with the reason and the ways on.
 
-**Test.** `RolledBackShardTest` tries a growth while a group is rolled back. The check during a move has no test of its own.
+**Test.** `CensusTest` for the refusal, and the script for the command. The check during a move has no test of its own.
 
 **Cost and limits.** A move that began before the loss was known still sends its empty shipments until the loss is dealt with.

@@ -68,8 +68,12 @@ final class ClusterDir {
     }
 
     Topology topology(Optional<String> named) {
-        return named.map(Topology::load)
+        Topology topology = named.map(Topology::load)
                 .orElseGet(() -> exists() ? Cluster.wantedTopology(dir) : Topology.load("small"));
+        if (!exists() || !open().intendedTopology().hosts().equals(topology.hosts())) {
+            topology.requireStoreHostsApart();
+        }
+        return topology;
     }
 
     /** Makes the folder, or puts the topology in force. What hosts must agree on changes only while all are stopped. */

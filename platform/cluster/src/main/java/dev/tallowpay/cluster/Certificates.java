@@ -1,5 +1,8 @@
 package dev.tallowpay.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tallowpay.files.Sha256;
 import dev.tallowpay.node.KeyFiles;
 import java.io.IOException;
 import java.io.Reader;
@@ -7,12 +10,18 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
-import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.ECParameterSpec;
+import java.security.spec.ECPoint;
+import java.security.spec.ECPrivateKeySpec;
+import java.security.spec.ECPublicKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -26,6 +35,8 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.ECNamedCurveTable;
+import org.bouncycastle.asn1.x9.X9ECParameters;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -41,6 +52,7 @@ import org.bouncycastle.util.IPAddress;
 /** The cluster's own certificate authority, and the two certificates it signs: one for links, one for gateways. */
 final class Certificates {
     private static final X500Name AUTHORITY = new X500Name("CN=Tallowpay cluster authority");
+    private static final String CURVE = "secp256r1";
     private static final Duration LIFETIME = Duration.ofDays(3_650);
     /** Certificates start this far in the past, for the sake of machines whose clocks are behind. */
     private static final Duration BACKDATING = Duration.ofDays(30);
@@ -49,6 +61,11 @@ final class Certificates {
 
     /** Makes what is missing, and replaces certificates that do not name exactly the topology's hosts. */
     static void provide(Folder folder, Topology topology) {
+        provide(folder, topology, Secrets.random().getBytes(UTF_8));
+    }
+
+    /** @param seed for the authority, if there is none; hosts that use the same one trust each other's certificates */
+    static void provide(Folder folder, Topology topology, byte[] seed) {
         GeneralNames names = new GeneralNames(topology.hosts().stream()
                 .map(Host::address)
                 .distinct()
@@ -57,7 +74,7 @@ final class Certificates {
                 .toArray(GeneralName[]::new));
         try {
             if (!Files.exists(folder.authority().certificate())) {
-                createAuthority(folder);
+                createAuthority(folder, keyPairOf(seed));
             }
             issue(
                     folder,
@@ -81,9 +98,8 @@ final class Certificates {
         }
     }
 
-    private static void createAuthority(Folder folder)
+    private static void createAuthority(Folder folder, KeyPair pair)
             throws IOException, GeneralSecurityException, OperatorCreationException {
-        KeyPair pair = newKeyPair();
         X509v3CertificateBuilder draft = draft(AUTHORITY, pair)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
@@ -118,7 +134,9 @@ final class Certificates {
     private static X509v3CertificateBuilder draft(X500Name subject, KeyPair pair)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        BigInteger serial = new BigInteger(127, new SecureRandom());
+        // Certificates name their issuer by its serial, which must be the same wherever the authority was made.
+        BigInteger serial =
+                new BigInteger(Sha256.of(pair.getPublic().getEncoded()).substring(0, 31), 16);
         return new JcaX509v3CertificateBuilder(
                         AUTHORITY,
                         serial,
@@ -134,8 +152,29 @@ final class Certificates {
 
     private static KeyPair newKeyPair() throws GeneralSecurityException {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        generator.initialize(new ECGenParameterSpec(CURVE));
         return generator.generateKeyPair();
+    }
+
+    /** The private key is a number below the curve's order, from twice as many bits so that none is likelier. */
+    private static KeyPair keyPairOf(byte[] seed) throws GeneralSecurityException {
+        X9ECParameters curve = ECNamedCurveTable.getByName(CURVE);
+        BigInteger secret = new BigInteger(
+                        1, MessageDigest.getInstance("SHA-512").digest(seed))
+                .mod(curve.getN().subtract(BigInteger.ONE))
+                .add(BigInteger.ONE);
+        var point = curve.getG().multiply(secret).normalize();
+        AlgorithmParameters named = AlgorithmParameters.getInstance("EC");
+        named.init(new ECGenParameterSpec(CURVE));
+        ECParameterSpec spec = named.getParameterSpec(ECParameterSpec.class);
+        KeyFactory keys = KeyFactory.getInstance("EC");
+        return new KeyPair(
+                keys.generatePublic(new ECPublicKeySpec(
+                        new ECPoint(
+                                point.getAffineXCoord().toBigInteger(),
+                                point.getAffineYCoord().toBigInteger()),
+                        spec)),
+                keys.generatePrivate(new ECPrivateKeySpec(secret, spec)));
     }
 
     private static void save(

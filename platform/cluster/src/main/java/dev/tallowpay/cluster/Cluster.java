@@ -273,7 +273,7 @@ public final class Cluster {
             if (stopped.isEmpty()) {
                 throw new InputException(slot.name() + " is running already");
             }
-            JvmCommand command = Launching.prepare(folder, layout, localSlots(), stopped);
+            JvmCommand command = prepare(stopped);
             Foreground.enter(dir());
             processes.record(slot, ProcessHandle.current().pid());
             Manifest.write(folder, known(), processes);
@@ -361,10 +361,15 @@ public final class Cluster {
     /** Launches the chosen local nodes that are not running, and returns them. The caller holds the folder's lock. */
     private List<Slot> launch(Predicate<Slot> chosen) {
         List<Slot> stopped = stopped(chosen);
-        JvmCommand command = Launching.prepare(folder, layout, localSlots(), stopped);
+        JvmCommand command = prepare(stopped);
         stopped.parallelStream().forEach(slot -> processes.launch(slot, command.of(slot, launches.apply(slot))));
         Manifest.write(folder, known(), processes);
         return stopped;
+    }
+
+    private JvmCommand prepare(List<Slot> starting) {
+        StoreSeats.endFoundingIfWitnessed(this, starting);
+        return Launching.prepare(folder, layout, localSlots(), starting);
     }
 
     /** Takes up the map that is recorded now. */

@@ -2,6 +2,7 @@ package dev.tallowpay.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.KeyPrints;
 import dev.tallowpay.node.Terms;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
@@ -99,7 +100,10 @@ public final class Conformity {
         List<Finding> findings =
                 new ArrayList<>(List.of(new Finding(witness, CERTIFICATES, ""), new Finding(witness, LINK_KEY, "")));
         if (theirs.has(TOKEN_KEY)) {
-            boolean accepted = theirs.get(TOKEN_KEY).asText().contains(RotatingKey.fingerprint(cluster.tokenKey()));
+            boolean accepted = tokenKeys()
+                    .fit(
+                            List.of(theirs.get(TOKEN_KEY).asText().split(" ", -1)),
+                            theirs.path(TOKEN_KEY + ".previous").asText());
             findings.add(new Finding(witness, TOKEN_KEY, accepted ? "" : "another " + TOKEN_KEY));
         }
         terms().forEach((name, ours) -> {
@@ -107,6 +111,14 @@ public final class Conformity {
             findings.add(new Finding(witness, name, value.equals(ours) ? "" : name + " " + value + ", not " + ours));
         });
         return findings;
+    }
+
+    private KeyPrints tokenKeys() {
+        try {
+            return KeyPrints.of(new RotatingKey(folder.tokenKey()));
+        } catch (IOException e) {
+            throw new InputException("cannot use a key: " + e.getMessage());
+        }
     }
 
     private Map<String, String> terms() {

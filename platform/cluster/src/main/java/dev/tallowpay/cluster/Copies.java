@@ -2,7 +2,6 @@ package dev.tallowpay.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.node.FolderMark;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,10 +59,7 @@ public final class Copies {
     private static List<Slot> runBefore(Cluster cluster) {
         Folder folder = new Folder(cluster.dir());
         return cluster.localSlots().stream()
-                .filter(slot -> Files.exists(NodeConfigs.file(folder, slot))
-                        || Files.exists(folder.log(slot))
-                        || Files.exists(folder.seat(slot))
-                        || StoreSeats.hasData(folder, slot))
+                .filter(slot -> StoreSeats.hasRun(folder, slot))
                 .toList();
     }
 }

@@ -67,7 +67,7 @@ final class DataPlacement {
 
     static boolean mayHaveData(Folder folder, Layout layout) {
         return !new Founding(folder).unstarted()
-                || layout.slots().stream().anyMatch(slot -> StoreSeats.hasData(folder, slot));
+                || layout.slots().stream().anyMatch(slot -> StoreSeats.hasRun(folder, slot));
     }
 
     /** A map that came from running nodes since has run. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.Membership;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.MapFolder;
 import java.io.IOException;
@@ -76,7 +77,7 @@ record Folder(Path dir) {
 
     /** See {@link Founding}. */
     Path founding() {
-        return dir.resolve("founding");
+        return dir.resolve(Membership.FOUNDING);
     }
 
     Path clusterId() {

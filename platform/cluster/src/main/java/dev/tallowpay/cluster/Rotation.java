@@ -1,11 +1,11 @@
 package dev.tallowpay.cluster;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.RotatingKey;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -29,34 +29,39 @@ public final class Rotation {
     }
 
     /** The fingerprints of the keys that a node accepts, if it answered. */
-    private record Holder(Slot slot, Optional<String> keys) {}
+    private record Holder(Slot slot, Optional<List<String>> keys) {}
 
     private final Cluster cluster;
     private final Folder folder;
     private final RotatingKey files;
-    private final List<Slot> holders;
+    private final Predicate<Slot> uses;
 
     public Rotation(Cluster cluster, Key key) {
         this.cluster = cluster;
         this.folder = new Folder(cluster.dir());
         this.files = new RotatingKey(key == Key.TOKEN ? folder.tokenKey() : folder.linkSecret());
-        this.holders = key == Key.TOKEN ? cluster.slots(Tier.GATEWAY) : cluster.slots();
+        this.uses = slot -> key == Key.LINK || slot.tier() == Tier.GATEWAY;
     }
 
     /** Brings the key in the {@code .next} file into use. It makes one if there is none. */
     public void rotate() throws IOException {
         byte[] next = folder.locked(this::announce);
         String fingerprint = RotatingKey.fingerprint(next);
-        List<Slot> lacking = await(holders, keys -> keys.contains(fingerprint));
+        List<Slot> lacking = await(cluster.slots(), keys -> keys.contains(fingerprint));
         if (!lacking.isEmpty()) {
             throw new ClusterException(
                     "the new key is not in use yet, because %s have not confirmed it. Copy %s to every other host, see that its nodes answer, and run this again on each"
                             .formatted(names(lacking), files.next()));
         }
         folder.locked(() -> {
-            if (Files.exists(files.next())) {
-                folder.write(files.previous(), folder.read(files.current()));
+            if (isWaiting(next)) {
+                // The same key may have been copied here again, after it came into use.
+                if (!Arrays.equals(next, folder.read(files.current()))) {
+                    folder.write(files.previous(), folder.read(files.current()));
+                }
                 folder.rename(files.next(), files.current());
+            } else if (!Arrays.equals(next, folder.read(files.current()))) {
+                throw new ClusterException(files.next() + " has changed meanwhile; run this again");
             }
             return files;
         });
@@ -64,13 +69,17 @@ public final class Rotation {
 
     /** Ends a rotation. Returns when this machine's nodes no longer accept the old key. */
     public void retire() throws IOException {
-        if (Files.exists(files.next())) {
-            throw new InputException(files.next() + " is not in use yet; finish that rotation first");
-        }
-        Files.deleteIfExists(files.previous());
-        Folders.sync(folder.dir());
-        String only = RotatingKey.fingerprint(folder.read(files.current()));
-        List<Slot> lagging = await(holders.stream().filter(cluster::isLocal).toList(), only::equals);
+        List<String> kept = folder.locked(() -> {
+            if (Files.exists(files.next()) && outgoing().isEmpty()) {
+                throw new InputException(files.next() + " is not in use yet; finish that rotation first");
+            }
+            folder.delete(files.previous());
+            return Secrets.accepted(files.current()).stream()
+                    .map(RotatingKey::fingerprint)
+                    .toList();
+        });
+        List<Slot> lagging =
+                await(cluster.slots().stream().filter(cluster::isLocal).toList(), kept::containsAll);
         if (!lagging.isEmpty()) {
             throw new ClusterException(names(lagging) + " have not confirmed that they have let go of the old key");
         }
@@ -78,19 +87,33 @@ public final class Rotation {
 
     private byte[] announce() {
         Secrets.complete(folder);
+        // There is room for one old key. A new key that is accepted already pushes none out.
+        if (outgoing()
+                .filter(old -> !isWaiting(old) && !isWaiting(folder.read(files.current())))
+                .isPresent()) {
+            throw new InputException("the last rotation's old key is still accepted; end that one with --retire first");
+        }
         if (!Files.exists(files.next())) {
-            if (Files.exists(files.previous())) {
-                throw new InputException(
-                        "the last rotation's old key is still accepted; end that one with --retire first");
-            }
             folder.write(files.next(), Secrets.random());
         }
         Privacy.enforce(folder);
         return folder.read(files.next());
     }
 
+    private boolean isWaiting(byte[] key) {
+        return Files.exists(files.next()) && Arrays.equals(key, folder.read(files.next()));
+    }
+
+    private Optional<byte[]> outgoing() {
+        try {
+            return files.outgoing();
+        } catch (IOException e) {
+            throw new InputException("cannot use a key: " + e.getMessage());
+        }
+    }
+
     /** Returns the nodes that are still in the way when the time is up. */
-    private List<Slot> await(List<Slot> slots, Predicate<String> satisfied) {
+    private List<Slot> await(List<Slot> slots, Predicate<List<String>> satisfied) {
         Consoles consoles = new Consoles(cluster);
         long giveUpAt = System.nanoTime() + LIMIT.toNanos();
         while (true) {
@@ -108,13 +131,20 @@ public final class Rotation {
         }
     }
 
-    /** A node that is down reads its host's files when it starts. On another host, a neighbour must vouch for those. */
+    /**
+     * A node that is down reads its host's files when it starts. On another host, a neighbour must vouch for those. A spare
+     * may have none, and is refused at its start if its host has missed the key.
+     */
     private boolean matters(Slot silent, List<Holder> asked) {
+        if (!uses.test(silent)) {
+            return false;
+        }
         return cluster.isLocal(silent)
                 ? cluster.pid(silent).isPresent()
-                : asked.stream()
-                        .noneMatch(other ->
-                                other.keys().isPresent() && other.slot().host().equals(silent.host()));
+                : !silent.spare()
+                        && asked.stream()
+                                .noneMatch(other -> other.keys().isPresent()
+                                        && other.slot().host().equals(silent.host()));
     }
 
     private Holder ask(Consoles consoles, Slot slot) {
@@ -122,9 +152,9 @@ public final class Rotation {
         try {
             return new Holder(
                     slot,
-                    Optional.of(consoles.ask(slot, PATIENCE, "membership")
-                            .path(name)
-                            .asText()));
+                    Optional.ofNullable(
+                                    consoles.ask(slot, PATIENCE, "membership").get(name))
+                            .map(keys -> List.of(keys.asText().split(" ", -1))));
         } catch (IOException silent) {
             return new Holder(slot, Optional.empty());
         }

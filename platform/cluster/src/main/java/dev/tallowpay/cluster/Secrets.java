@@ -47,6 +47,12 @@ final class Secrets {
         folder.write(folder.salt(), derive(folder, origin));
     }
 
+    /** What every host comes to, and nobody who lacks either the link key or the token key. */
+    static byte[] authoritySeed(Folder folder) {
+        return Hmac.sha256(folder.read(folder.linkSecret()))
+                .doFinal(Hmac.sha256(folder.read(folder.tokenKey())).doFinal("certificate authority".getBytes(UTF_8)));
+    }
+
     private static byte[] derive(Folder folder, String purpose) {
         byte[] derived = Hmac.sha256(accepted(folder.linkSecret()).getLast()).doFinal(purpose.getBytes(UTF_8));
         return HexFormat.of().formatHex(derived).getBytes(UTF_8);

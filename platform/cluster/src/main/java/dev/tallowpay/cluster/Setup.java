@@ -20,7 +20,9 @@ final class Setup {
             }
             Secrets.provide(folder, processes);
             StoreSeats.clusterId(folder);
-            if (topology.tls()) {
+            if (topology.tls() && isTurnedOnAtEachHost(folder, topology)) {
+                Certificates.provide(folder, topology, Secrets.authoritySeed(folder));
+            } else if (topology.tls()) {
                 Certificates.provide(folder, topology);
             }
             if (folder.initialised()) {
@@ -46,6 +48,13 @@ final class Setup {
         });
     }
 
+    /** The folders have been handed out already, so each host makes the certificate authority for itself. */
+    private static boolean isTurnedOnAtEachHost(Folder folder, Topology topology) {
+        return topology.hosts().size() > 1
+                && folder.initialised()
+                && !folder.settings().tls();
+    }
+
     /** Whether no command has made a cluster of this folder. It may have the user's own topology.yaml and keys. */
     private static boolean isNew(Folder folder, Topology topology) {
         return Stream.of(
@@ -55,10 +64,7 @@ final class Setup {
                                 folder.placement(),
                                 folder.maps().dir())
                         .noneMatch(Files::exists)
-                && topology.slots().stream()
-                        .noneMatch(slot -> StoreSeats.hasData(folder, slot)
-                                || Files.exists(folder.seat(slot))
-                                || Files.exists(folder.log(slot)));
+                && topology.slots().stream().noneMatch(slot -> StoreSeats.hasRun(folder, slot));
     }
 
     private static ClusterMap first(Topology topology) {

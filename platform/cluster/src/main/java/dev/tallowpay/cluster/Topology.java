@@ -6,10 +6,12 @@ import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,21 @@ public record Topology(
                 && Stream.of(Tier.values())
                         .allMatch(tier -> tier(tier).nodes() == other.tier(tier).nodes()
                                 && tier(tier).spare() == other.tier(tier).spare());
+    }
+
+    /** For hosts that are yet to be put in force. Names that all stand for one machine are plainly one store host. */
+    public void requireStoreHostsApart() {
+        Map<String, List<String>> byAddress = hosts.stream()
+                .filter(host -> host.tiers().contains(Tier.STORE) && !host.isLoopback())
+                .collect(Collectors.groupingBy(
+                        host -> host.address().toLowerCase(Locale.ROOT),
+                        Collectors.mapping(Host::name, Collectors.toList())));
+        byAddress.forEach((address, names) -> {
+            if (names.size() > 1 && byAddress.size() > 1) {
+                throw new InputException("store hosts %s are all at %s, so one machine could hold a group's majority"
+                        .formatted(names, address));
+            }
+        });
     }
 
     /** One for each gateway, and two for each slot. */

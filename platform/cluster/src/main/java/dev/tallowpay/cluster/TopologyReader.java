@@ -233,6 +233,11 @@ final class TopologyReader {
             if (literal.isAnyLocalAddress()) {
                 throw value.error("peers dial this address, so it cannot be " + address);
             }
+            // The JDK would read 10.0.2 as 10.0.0.2.
+            if (!address.contains(":")
+                    && address.chars().filter(each -> each == '.').count() != 3) {
+                throw value.error("expected an IP address of four numbers, found '" + address + "'");
+            }
             return literal.getHostAddress();
         } catch (IllegalArgumentException e) {
             throw value.error("expected an IP address or a DNS name, found '" + address + "'");

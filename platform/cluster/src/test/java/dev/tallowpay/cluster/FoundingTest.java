@@ -72,6 +72,21 @@ class FoundingTest {
     }
 
     @Test
+    void aPermitThatIsCopiedOverAFolderThatHasRunIsVoid() throws IOException {
+        Path master = initOnTwoHosts();
+        Path db = dir.resolve("db");
+        Folders.copy(master, db);
+        Launches.prepare(Cluster.open(db).onHost("db"));
+        for (String store : GROUP) {
+            Folders.delete(db.resolve(store));
+        }
+
+        Folders.copy(master.resolve("founding"), db.resolve("founding"));
+
+        assertThat(Launches.prepare(Cluster.open(db).onHost("db"))).isEmpty();
+    }
+
+    @Test
     void oneGroupsDataShowsThatAnothersMissingVolumesAreNotNew() throws IOException {
         Cluster cluster = Cluster.init(dir, Topology.load("small"));
         Files.createDirectories(dir.resolve("store-5/log"));

@@ -71,6 +71,27 @@ class SetupTest {
     }
 
     @Test
+    void hostsThatEachTurnTlsOnTrustEachOtherUntilCertificatesAreReplaced()
+            throws IOException, GeneralSecurityException {
+        String text =
+                "{gateway: 1, pricing: 1, ledger: 1, store: 3, hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, tls: %s}";
+        Path a = Cluster.init(dir.resolve("a"), topology(text.formatted(false))).dir();
+        Folders.copy(a, dir.resolve("b"));
+
+        X509Certificate ours =
+                certificate(Cluster.init(a, topology(text.formatted(true))).authorityFile());
+        X509Certificate theirs = certificate(
+                Cluster.init(dir.resolve("b"), topology(text.formatted(true))).authorityFile());
+
+        certificate(dir.resolve("b/tls/node.pem")).verify(ours.getPublicKey());
+        assertThat(theirs.getSerialNumber()).isEqualTo(ours.getSerialNumber());
+        Folders.delete(a.resolve("tls"));
+        assertThat(certificate(Cluster.init(a, topology(text.formatted(true))).authorityFile())
+                        .getPublicKey())
+                .isNotEqualTo(ours.getPublicKey());
+    }
+
+    @Test
     void statelessTiersMayGrowButShardsMayNot() throws IOException {
         Topology tiny = Topology.load("tiny");
         Launches.prepare(Cluster.init(dir, tiny));

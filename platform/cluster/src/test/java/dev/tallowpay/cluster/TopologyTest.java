@@ -122,6 +122,7 @@ class TopologyTest {
         store: 3~hosts: {a: 192.0.2.1}             | 5: hosts: hosts with addresses of their own need a base_port
         store: 3~hosts: {a: 0.0.0.0}               | 5: hosts.a: peers dial this address
         store: 3~hosts: {a: 10.0.0.256}            | 5: hosts.a: expected an IP address or a DNS name
+        store: 3~hosts: {a: 10.0.2}                | 5: hosts.a: expected an IP address of four numbers
         store: 3~hosts: {a: 192.0.2.1, b: 127.0.0.1} | 5: hosts: other machines cannot reach a loopback address
         store: 3~hosts: {a: 192.0.2.1, b: 192.0.2.2} | 5: hosts: two hosts take the store tier
         store: 3~hosts: {a: {address: x, tiers: [store]}} | 5: hosts: no host takes the gateway tier
@@ -130,6 +131,16 @@ class TopologyTest {
         assertThatThrownBy(() -> load("gateway: 1\npricing: 1\nledger: 1\n" + lines.replace('~', '\n')))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("t.yaml:" + message);
+    }
+
+    @Test
+    void twoStoreHostsCannotBeOneMachine() throws IOException {
+        String text =
+                "{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {a: 192.0.2.1, b: 192.0.2.2, c: %s}}";
+
+        load(text.formatted("192.0.2.3")).requireStoreHostsApart();
+        assertThatThrownBy(load(text.formatted("192.0.2.2"))::requireStoreHostsApart)
+                .hasMessageContaining("[b, c] are all at 192.0.2.2");
     }
 
     private Topology load(String text) throws IOException {

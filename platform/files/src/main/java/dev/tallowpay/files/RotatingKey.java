@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A secret's file, and the two beside it that exist during a rotation. A key moves from {@link #next} to {@link
@@ -45,6 +46,16 @@ public record RotatingKey(Path current) {
             }
         }
         return List.copyOf(keys);
+    }
+
+    /** The key that a rotation has replaced, until it is retired. One that is cut short leaves a copy of the current key. */
+    public Optional<byte[]> outgoing() throws IOException {
+        try {
+            byte[] key = read(previous());
+            return Arrays.equals(key, read(current)) ? Optional.empty() : Optional.of(key);
+        } catch (NoSuchFileException absent) {
+            return Optional.empty();
+        }
     }
 
     /** Names a key without giving it away: the first 8 hex digits of its SHA-256. */

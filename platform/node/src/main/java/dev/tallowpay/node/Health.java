@@ -1,13 +1,14 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.node.map.MapFollower;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 
 /**
  * What a node says of itself. Readiness never depends on a dependency or on load: a supervisor that restarted nodes
@@ -16,13 +17,13 @@ import java.util.function.IntSupplier;
 final class Health {
     private final Node node;
     private final Role role;
-    private final IntSupplier mapVersion;
+    private final MapFollower map;
     private final Shedding shedding;
     private final String folder = FolderMark.of(Path.of("."));
     private boolean draining;
 
-    Health(Node node, Role role, IntSupplier mapVersion) {
-        this.mapVersion = mapVersion;
+    Health(Node node, Role role, MapFollower map) {
+        this.map = map;
         this.node = node;
         this.role = role;
         this.shedding =
@@ -58,7 +59,11 @@ final class Health {
         facts.put(FolderMark.FACT, folder);
         facts.put("state", state());
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
-        facts.put("map", mapVersion.getAsInt());
+        facts.put("map", map.versionInUse());
+        List<String> unresolved = map.unresolved();
+        if (!unresolved.isEmpty()) {
+            facts.put("unresolved", unresolved);
+        }
         facts.put("shedding_per_s", shedding.perSecond(node.loop().nanos()));
         return facts;
     }

@@ -21,11 +21,13 @@ final class KeyWatch implements Supplier<List<byte[]>> {
 
     private final RotatingKey files;
     private volatile List<byte[]> keys;
+    private volatile KeyPrints prints;
     private String complaint = "";
 
     KeyWatch(RotatingKey files) throws IOException {
         this.files = files;
         this.keys = files.accepted();
+        this.prints = KeyPrints.of(files, keys);
     }
 
     /** The same list until the keys change. */
@@ -34,8 +36,8 @@ final class KeyWatch implements Supplier<List<byte[]>> {
         return keys;
     }
 
-    List<String> fingerprints() {
-        return fingerprints(keys);
+    KeyPrints prints() {
+        return prints;
     }
 
     /** The listener hears of new keys before {@link #get} shows them. */
@@ -51,11 +53,15 @@ final class KeyWatch implements Supplier<List<byte[]>> {
             if (kept == 0) {
                 throw new IOException(files.current() + " was replaced, not rotated");
             }
-            if (kept != found.size() || kept != keys.size()) {
+            boolean same = kept == found.size() && kept == keys.size();
+            // Several keys may change their parts and stay the same set.
+            KeyPrints next = same && kept == 1 ? prints : KeyPrints.of(files, found);
+            if (!same) {
                 changed.accept(found);
                 keys = found;
-                LOG.log(Level.INFO, "{0}: accepting {1}", files.current().getFileName(), fingerprints());
+                LOG.log(Level.INFO, "{0}: accepting {1}", files.current().getFileName(), next.accepted());
             }
+            prints = next;
             complaint = "";
         } catch (IOException e) {
             if (!complaint.equals(e.toString())) {
@@ -74,9 +80,5 @@ final class KeyWatch implements Supplier<List<byte[]>> {
             }
         }
         return count;
-    }
-
-    private static List<String> fingerprints(List<byte[]> keys) {
-        return keys.stream().map(RotatingKey::fingerprint).sorted().toList();
     }
 }

@@ -83,20 +83,22 @@ final class RunningNode {
             }
         }
         if (config.tier() == Tier.GATEWAY) {
+            TokenKeyCheck tokenKey = membership.checkTokenKey(rpc, tls);
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
             LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");
+            tokenKey.awaitFirstAnswer();
         }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
                 .join();
-        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map::versionInUse), rpc.loop())
+        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map), rpc.loop())
                 .join();
         rpc.onCommand(words -> switch (words.getFirst()) {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
             case "map" -> map.answer(rpc, words.subList(1, words.size()));
             case "vote" -> map.vote(words.subList(1, words.size()));
-            case "membership" -> CompletableFuture.completedFuture(JsonLine.of(membership.describe()));
+            case "membership" -> CompletableFuture.completedFuture(membership.answer(words.subList(1, words.size())));
             default -> role.console().answer(words);
         });
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");

@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,7 +114,10 @@ final class Links {
         channel.config().setTcpNoDelay(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
         channel.config().setIpBindAddressNoPort(true);
-        var from = new InetSocketAddress(settings.self().address().getAddress(), 0);
+        InetAddress own = settings.self().address().getAddress();
+        // It cannot reach the other family of addresses, for which the kernel chooses.
+        boolean sameFamily = own.getClass().isInstance(link.peer().address().getAddress());
+        InetSocketAddress from = sameFamily ? new InetSocketAddress(own, 0) : null;
         var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer, maps);
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.client());

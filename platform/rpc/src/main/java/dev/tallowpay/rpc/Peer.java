@@ -1,19 +1,30 @@
 package dev.tallowpay.rpc;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /**
  * One slot of the cluster. Its process may come and go; the slot and its address stay.
  *
  * @param index the position within its tier, from 0
+ * @param address unresolved while its machine's name is, and then every dial fails
  */
 public record Peer(Tier tier, int index, InetSocketAddress address) {
     public String name() {
         return tier.label() + "-" + index;
     }
 
-    InetAddress machine() {
-        return address.getAddress();
+    public boolean sharesMachineWith(Peer other) {
+        return machine().equals(other.machine());
+    }
+
+    public boolean isOnLoopback() {
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
+    /** Equal for the nodes of one machine. */
+    InetSocketAddress machine() {
+        return address.isUnresolved()
+                ? InetSocketAddress.createUnresolved(address.getHostString(), 0)
+                : new InetSocketAddress(address.getAddress(), 0);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tallowpay.rpc;
 
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -52,18 +52,19 @@ public final class Roster {
                             .sorted(Comparator.comparingInt(Peer::index))
                             .toList());
         }
-        Set<InetAddress> machines = machinesOf(Tier.GATEWAY);
+        Set<InetSocketAddress> machines = machinesOf(Tier.GATEWAY);
         selfContained = machines.size() > 1
-                && machines.stream().noneMatch(InetAddress::isLoopbackAddress)
+                && tier(Tier.GATEWAY).stream().noneMatch(Peer::isOnLoopback)
                 && machines.equals(machinesOf(Tier.PRICING))
                 && machines.equals(machinesOf(Tier.LEDGER));
-        List<InetAddress> order = tier(Tier.GATEWAY).stream().map(Peer::machine).toList();
+        List<InetSocketAddress> order =
+                tier(Tier.GATEWAY).stream().map(Peer::machine).toList();
         Comparator<Peer> byMachine = Comparator.comparingInt(peer -> selfContained ? order.indexOf(peer.machine()) : 0);
         tiers.forEach((tier, nodes) ->
                 rings.put(tier, nodes.stream().sorted(byMachine).toList()));
     }
 
-    private Set<InetAddress> machinesOf(Tier tier) {
+    private Set<InetSocketAddress> machinesOf(Tier tier) {
         return tier(tier).stream().map(Peer::machine).collect(Collectors.toSet());
     }
 
@@ -129,7 +130,7 @@ public final class Roster {
      * and among equals take the zones in turn.
      */
     public int preferredLeader(int shard) {
-        Map<InetAddress, Integer> led = new HashMap<>();
+        Map<InetSocketAddress, Integer> led = new HashMap<>();
         int chosen = 0;
         for (int each = 0; each <= shard; each++) {
             List<Peer> replicas = replicas(each);

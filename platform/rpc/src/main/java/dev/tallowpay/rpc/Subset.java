@@ -78,7 +78,7 @@ final class Subset {
         var shifts = self.tier() == Tier.GATEWAY
                 ? new Shifts(
                         Math.ceilDiv(ring.size() * ofRing.count(), ofRing.of()),
-                        roster.machinesAreSelfContained() || self.machine().isLoopbackAddress())
+                        roster.machinesAreSelfContained() || self.isOnLoopback())
                 : Shifts.none();
         return new Subset(
                 ring,
@@ -90,9 +90,7 @@ final class Subset {
     }
 
     private static List<Peer> beside(Peer self, List<Peer> peers) {
-        return peers.stream()
-                .filter(peer -> peer.machine().equals(self.machine()))
-                .toList();
+        return peers.stream().filter(self::sharesMachineWith).toList();
     }
 
     boolean isSameStretchAs(Subset other) {

@@ -188,7 +188,7 @@ class SubsetTest {
         assertThat(Arrays.stream(subset.detours())
                         .limit(3)
                         .mapToObj(step -> subset.ring().get(subset.detour(subset.preferred(0, 0), step))))
-                .extracting(Peer::machine)
+                .extracting(peer -> peer.address().getAddress())
                 .containsExactly(machine(5), machine(5), machine(6));
     }
 

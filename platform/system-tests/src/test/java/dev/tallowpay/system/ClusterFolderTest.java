@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.NodeStatus;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Cluster folders that are copied, edited, mixed up or left open. */
@@ -29,6 +33,9 @@ class ClusterFolderTest extends CommandTest {
         tallowpay("stop", "--dir", copy, "gateway-0").ok();
         tallowpay("down", "--dir", copy).ok();
         assertRefused("copy of a running cluster", "start", "--dir", copy, "store-2");
+        assertRefused("copy of a running cluster", "books", "--dir", copy);
+        assertRefused("copy of a running cluster", "backup", "--dir", copy, "--out", dir.resolve("backup"));
+        assertRefused("copy of a running cluster", "accept-loss", "--dir", copy, "0");
         assertThat(tallowpay("up", "--dir", copy).ok())
                 .contains(Cluster.open(copy).slot("gateway-0").url().toString())
                 .doesNotContain(original.slot("gateway-0").url().toString());
@@ -41,6 +48,44 @@ class ClusterFolderTest extends CommandTest {
 
         assertThat(nodes).hasSize(5).allMatch(ProcessHandle::isAlive);
         assertThat(processes(Cluster.open(copy))).isEmpty();
+    }
+
+    @Test
+    void aStoppedFolderKeepsItsMapBesideItsRunningCopy() throws IOException {
+        Path d = dir.resolve("d");
+        Path trial = dir.resolve("trial");
+        Cluster original = Cluster.init(d, Topology.load("tiny"));
+        original.start(original.slots(Tier.STORE));
+        original.kill(original.slots());
+        copy(d, trial);
+        Cluster copy = Cluster.init(trial, original.topology().withNodes(Map.of(Tier.LEDGER, 2)));
+        copy.start(copy.slots(Tier.STORE).subList(0, 1));
+        Eventually.until(
+                "the copy to answer",
+                () -> copy.status().stream().anyMatch(node -> node.facts().has("pid")));
+
+        assertThat(tallowpay("status", "--dir", d).ok()).doesNotContain("ledger-1");
+        tallowpay("init", "--dir", d).ok();
+
+        assertThat(Cluster.open(d).map()).isEqualTo(original.map());
+    }
+
+    @Test
+    void aStoppedHostCannotChangeItsPortsAloneAndComesUpThroughAnyGateway() throws IOException {
+        initThreeHosts(1);
+        upOnHosts("a", "b", "c");
+        Path c = dir.resolve("c");
+        Cluster hostC = Cluster.open(c);
+        hostC.kill(hostC.localSlots());
+        Cluster hostA = Cluster.open(dir.resolve("a"));
+        hostA.kill(List.of(hostA.slot("gateway-0")));
+        String text = Files.readString(c.resolve("topology.yaml"));
+
+        Files.writeString(c.resolve("topology.yaml"), text.replaceFirst("base_port: [0-9]+", "base_port: 1024"));
+        assertRefused("running with another topology", "init", "--dir", c);
+
+        Files.writeString(c.resolve("topology.yaml"), text);
+        tallowpay("up", "--dir", c).ok();
     }
 
     @Test
@@ -179,6 +224,47 @@ class ClusterFolderTest extends CommandTest {
                 () -> Shell.run("grep", "-r", "has another link key or topology", a.resolve("logs"))
                                 .exitCode()
                         == 0);
+    }
+
+    @Test
+    void aGatewayWithAForeignTokenKeyEndsThoughNoCommandCouldTell() throws IOException {
+        initThreeHosts(1);
+        Files.writeString(dir.resolve("b/token.key"), "x".repeat(64));
+        Cluster b = Cluster.open(dir.resolve("b")).onHost("b");
+        Slot foreign = b.slot("gateway-1");
+        b.start(List.of(foreign));
+        Eventually.until(
+                "the gateway to listen",
+                () -> b.status(List.of(foreign)).getFirst().state() == NodeStatus.State.READY);
+
+        for (String name : List.of("a", "c")) {
+            Cluster host = Cluster.open(dir.resolve(name)).onHost(name);
+            host.start(host.localSlots().stream()
+                    .filter(slot -> slot.tier() == Tier.STORE)
+                    .toList());
+        }
+
+        Eventually.until("the gateway to end", () -> b.pid(foreign).isEmpty());
+        assertThat(b.logTail(foreign)).contains("another token.key");
+    }
+
+    @Test
+    void aHostThatHasSeenTheClusterServeKeepsAnEarlyCopyFromFoundingItAgain() throws IOException {
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                  app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
+                """.formatted(freeBasePort()));
+        Cluster.init(dir.resolve("app"), Topology.load(topology.toString()));
+        copy(dir.resolve("app"), dir.resolve("db"));
+        copy(dir.resolve("app"), dir.resolve("image"));
+        upOnHosts("app", "db");
+        Cluster db = Cluster.open(dir.resolve("db"));
+        db.kill(db.localSlots());
+
+        Shell.Result up = tallowpay("up", "--dir", dir.resolve("image"), "--host", "db");
+
+        assertThat(up.err()).contains("all three data folders of shard 0 are empty");
+        assertThat(up.exitCode()).isEqualTo(1);
     }
 
     private static List<ProcessHandle> processes(Cluster cluster) {

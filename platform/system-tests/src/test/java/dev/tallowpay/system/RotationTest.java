@@ -58,11 +58,13 @@ class RotationTest extends CommandTest {
             byte[] old = cluster.control().tokenKey();
 
             Shell.Result early = tallowpay("rotate", "--dir", a, "token");
-            assertThat(early.err()).contains("[gateway-1] have not confirmed", "token.key.next to every other host");
+            assertThat(early.err())
+                    .contains("[gateway-1, ", "store-2] have not confirmed", "token.key.next to every other host");
             assertThat(early.exitCode()).isEqualTo(1);
             assertThat(cluster.control().tokenKey()).isEqualTo(old);
 
             copy(a.resolve("token.key.next"), dir.resolve("b/token.key.next"));
+            copy(a.resolve("token.key.next"), dir.resolve("c/token.key.next"));
             tallowpay("rotate", "--dir", a, "token").ok();
             assertThat(cluster.control().tokenKey()).isNotEqualTo(old);
             shoppers.awaitMore(50);

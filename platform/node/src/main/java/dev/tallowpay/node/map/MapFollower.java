@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.net.UnknownHostException;
+import java.net.InetAddress;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,6 +29,7 @@ public final class MapFollower {
     private static final Duration NOTICE = Duration.ofSeconds(2);
 
     private final MapFolder folder;
+    private final HostNames names = new HostNames(InetAddress::getByName, RETRY);
     private final MapView view;
     private final ClusterMap first;
     private final Roster firstRoster;
@@ -40,12 +41,12 @@ public final class MapFollower {
 
     public MapFollower(MapFolder folder, Posting own) throws IOException {
         this.folder = folder;
-        view = new MapView(own);
+        view = new MapView(own, names);
         first = folder.read()
                 .orElseThrow(() -> new NoSuchFileException(folder.dir().toString()));
         firstRoster = view.rosterOf(first)
                 .orElseThrow(() -> new IOException("the cluster's map has no " + own.name() + " here any more"));
-        self = view.peer(own);
+        self = view.self();
         versionInUse = first.version();
     }
 
@@ -60,6 +61,11 @@ public final class MapFollower {
     /** Whether it started in a running cluster that is yet to call it. */
     public boolean isNewcomer() {
         return first.arrivals().stream().anyMatch(view::isOwn);
+    }
+
+    /** The addresses in the map that this node cannot dial, for their names do not resolve here. */
+    public List<String> unresolved() {
+        return names.missing();
     }
 
     public int versionInUse() {
@@ -80,6 +86,8 @@ public final class MapFollower {
                 newest = next;
                 thread.execute(() -> adopt(next, rpc, dismissal));
             });
+            newest = text;
+            names.onFound(() -> thread.execute(() -> adopt(newest, rpc, dismissal)));
             rpc.maps().offer(stamp, text);
         });
     }
@@ -157,19 +165,14 @@ public final class MapFollower {
             return;
         }
         ClusterMap map = MapText.parse(new String(text, UTF_8));
-        try {
-            view.rosterOf(map)
-                    .ifPresentOrElse(
-                            roster -> rpc.loop().execute(() -> {
-                                rpc.follow(roster);
-                                versionInUse = map.version();
-                                LOG.log(Level.INFO, "using map " + map.version());
-                            }),
-                            () -> after(NOTICE, () -> leaveUnlessListedAgain(dismissal)));
-        } catch (UnknownHostException e) {
-            LOG.log(Level.WARNING, "cannot use map {0} yet: {1}", map.version(), e);
-            after(RETRY, () -> adopt(text, rpc, dismissal));
-        }
+        view.rosterOf(map)
+                .ifPresentOrElse(
+                        roster -> rpc.loop().execute(() -> {
+                            rpc.follow(roster);
+                            versionInUse = map.version();
+                            LOG.log(Level.INFO, "using map " + map.version());
+                        }),
+                        () -> after(NOTICE, () -> leaveUnlessListedAgain(dismissal)));
         try {
             folder.offer(map);
         } catch (IOException e) {

@@ -3,7 +3,6 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
-import java.net.InetAddress;
 import java.util.List;
 
 /**
@@ -24,11 +23,9 @@ final class RoundSpacing {
     private final long maxForRequestsNanos;
 
     RoundSpacing(Roster roster, Peer self) {
-        InetAddress own = self.address().getAddress();
         List<Peer> replicas = roster.tier(Tier.STORE);
         long replicasHere = replicas.stream()
-                .map(replica -> replica.address().getAddress())
-                .filter(address -> address.equals(own) || address.isLoopbackAddress())
+                .filter(replica -> replica.sharesMachineWith(self) || replica.isOnLoopback())
                 .count();
         leastNanos = replicasHere * 1_000_000_000 / SYNCS_PER_S_OF_A_MACHINE;
         boolean crowded = replicasHere == replicas.size() || replicasHere > Roster.REPLICAS;

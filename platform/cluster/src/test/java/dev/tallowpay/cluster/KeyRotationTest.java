@@ -1,0 +1,85 @@
+package dev.tallowpay.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files of a rotation, in a cluster whose nodes are stopped. */
+class KeyRotationTest {
+    private static final String SECOND = "2".repeat(32);
+    private static final String THIRD = "3".repeat(32);
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aChosenKeyWaitsUntilTheKeyBeforeLastIsRetired() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        String first = Files.readString(dir.resolve("token.key"));
+        choose(SECOND);
+        rotation.rotate();
+        choose(THIRD);
+
+        assertThatThrownBy(rotation::rotate).hasMessageContaining("--retire first");
+        assertThat(accepted()).containsExactly(THIRD, SECOND, first);
+
+        rotation.retire();
+        rotation.rotate();
+        assertThat(accepted()).containsExactly(THIRD, SECOND);
+    }
+
+    @Test
+    void aKeyThatIsCopiedHereAgainPushesNoneOut() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        String first = Files.readString(dir.resolve("token.key"));
+        for (int copy = 0; copy < 2; copy++) {
+            choose(SECOND);
+            rotation.rotate();
+        }
+
+        assertThat(accepted()).containsExactly(SECOND, first);
+    }
+
+    @Test
+    void aRotationThatWasCutShortGoesOn() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        String first = Files.readString(Files.copy(dir.resolve("token.key"), dir.resolve("token.key.previous")));
+        choose(SECOND);
+
+        assertThatThrownBy(rotation::retire).hasMessageContaining("finish that rotation first");
+        rotation.rotate();
+
+        assertThat(accepted()).containsExactly(SECOND, first);
+    }
+
+    @Test
+    void anotherHostsSpareIsNotWaitedFor() throws IOException {
+        Path file = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: {nodes: 1, spare: 1}, pricing: 1, ledger: 1, store: 3,
+                 hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway]}}}
+                """);
+        Cluster a = Cluster.init(dir, Topology.load(file.toString())).onHost("a");
+        choose(SECOND);
+
+        new Rotation(a, Rotation.Key.TOKEN).rotate();
+
+        assertThat(dir.resolve("token.key")).hasContent(SECOND);
+    }
+
+    private void choose(String key) throws IOException {
+        Files.writeString(dir.resolve("token.key.next"), key);
+    }
+
+    private List<String> accepted() {
+        return Secrets.accepted(dir.resolve("token.key")).stream()
+                .map(key -> new String(key, UTF_8))
+                .toList();
+    }
+}

@@ -57,4 +57,3 @@ during the cut, `backup` finished from another. `books` and `backup` also ran at
 
 - The copy is not paced. It reads one file at a time from one replica of each group, and a repeat keeps to that replica even if it has come to lead.
 - A backup is one point in time. There is no archive of the log to roll forward from.
-- After `accept-loss` the books show the loss for good. There is no entry that writes it off.

@@ -36,5 +36,5 @@ which group to put back. After each election a shard sends every other an empty 
 
 ## Limits
 
-A rollback over a time in which a shard settled nothing with any other leaves no witness. Until a witness is heard, the shard answers from
-its old data: a key that was applied in the lost time is open again.
+As first built, a rollback over a time without settlement left no witness, and a shard answered from its old data until one was heard. Both were closed later, the second
+by the wait that is rejected above: see [witnesses](record-K1-rollback-never-noticed.md) and [probation](record-K1-rolled-back-shard-answers.md).

@@ -1,6 +1,6 @@
 package dev.tallowpay.cli;
 
-import dev.tallowpay.cluster.cut.Groups;
+import dev.tallowpay.cluster.cut.AcceptedLoss;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -8,7 +8,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "accept-loss", description = "Lets a store group that has lost history take writes again, without it.")
+@Command(
+        name = "accept-loss",
+        description = "Lets a store group that has lost history take writes again, and books the loss.")
 final class AcceptLossCommand implements Callable<Integer> {
     @Mixin
     private ClusterDir dir = new ClusterDir();
@@ -18,8 +20,16 @@ final class AcceptLossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        new Groups(dir.openOriginal()).acceptLoss(group);
-        System.out.println("Store group " + group + " takes writes again. 'books' shows what the loss came to.");
+        AcceptedLoss loss = new AcceptedLoss(dir.openOriginal());
+        boolean unbooked = loss.accept(group);
+        System.out.println("Store group " + group + " takes writes again.");
+        if (unbooked) {
+            try {
+                System.out.printf("%,d minor units are booked to the account of losses.%n", -loss.book());
+            } catch (IOException e) {
+                throw new IOException("the loss is not booked yet, because " + e.getMessage() + "; run this again", e);
+            }
+        }
         return ExitCode.OK;
     }
 }

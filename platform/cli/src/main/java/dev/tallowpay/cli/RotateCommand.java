@@ -1,6 +1,8 @@
 package dev.tallowpay.cli;
 
+import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Rotation;
+import dev.tallowpay.cluster.cut.KnownBackups;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,7 +26,19 @@ final class RotateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Rotation rotation = new Rotation(dir.openOriginal(), key);
+        Cluster cluster = dir.openOriginal();
+        try {
+            change(new Rotation(cluster, key));
+        } finally {
+            // A step that fails may have changed the keys all the same.
+            if (key == Rotation.Key.TOKEN) {
+                KnownBackups.updateKeys(cluster).forEach(System.err::println);
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private void change(Rotation rotation) throws IOException {
         if (retire) {
             rotation.retire();
             System.out.println("This machine's nodes accept only the new key.");
@@ -32,6 +46,5 @@ final class RotateCommand implements Callable<Integer> {
             rotation.rotate();
             System.out.println("The new key is in use. The old one is accepted until you run this with --retire.");
         }
-        return ExitCode.OK;
     }
 }

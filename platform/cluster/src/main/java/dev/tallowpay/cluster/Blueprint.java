@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.Sha256;
+import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.rpc.SlotTable;
 import java.io.IOException;
@@ -34,8 +35,14 @@ public record Blueprint(
         for (Path file :
                 List.of(folder.authority().certificate(), folder.authority().key())) {
             if (Files.exists(file)) {
-                secrets.put(name(folder, file), Base64.getEncoder().encodeToString(folder.read(file)));
+                secrets.put(name(folder, file), encode(folder, file));
             }
+        }
+        KeyFiles own = topology.gatewayCertificate();
+        if (own != null) {
+            KeyFiles kept = keptCertificate(folder);
+            secrets.put(name(folder, kept.certificate()), encode(folder, own.certificate()));
+            secrets.put(name(folder, kept.key()), encode(folder, own.key()));
         }
         return new Blueprint(
                 TopologyWriter.write(topology),
@@ -74,6 +81,42 @@ public record Blueprint(
                 folder.write(file, Base64.getDecoder().decode(secrets.get(name(folder, file))));
             }
         }
+    }
+
+    /**
+     * The user's own certificate stays where it is renewed, if this machine has it. Otherwise the topology is given the
+     * backup's copy.
+     */
+    Topology withCertificateAtHand(Folder folder, Topology topology) {
+        KeyFiles own = topology.gatewayCertificate();
+        if (own == null || (Files.isReadable(own.certificate()) && Files.isReadable(own.key()))) {
+            return topology;
+        }
+        KeyFiles kept = keptCertificate(folder);
+        if (!secrets.containsKey(name(folder, kept.key()))) {
+            throw new InputException(
+                    "this backup has no copy of the gateway_certificate; put it at %s and its key at %s, and run this again"
+                            .formatted(own.certificate(), own.key()));
+        }
+        putBack(folder, kept.certificate(), kept.key());
+        return new Topology(
+                topology.name(),
+                topology.tiers(),
+                topology.openingCredit(),
+                topology.hosts(),
+                topology.basePort(),
+                topology.tls(),
+                topology.publicAdmin(),
+                kept);
+    }
+
+    private static KeyFiles keptCertificate(Folder folder) {
+        return new KeyFiles(
+                folder.dir().resolve("tls", "own-gateway.pem"), folder.dir().resolve("tls", "own-gateway.key"));
+    }
+
+    private static String encode(Folder folder, Path file) {
+        return Base64.getEncoder().encodeToString(folder.read(file));
     }
 
     private static String name(Folder folder, Path file) {

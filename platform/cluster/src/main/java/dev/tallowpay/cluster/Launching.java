@@ -13,9 +13,7 @@ final class Launching {
 
     /** Returns the way to start these nodes, none of which is running. */
     static JvmCommand prepare(Folder folder, Layout layout, List<Slot> local, List<Slot> starting) {
-        if (Files.exists(folder.restoring())) {
-            throw new InputException("the restore into " + folder.dir() + " has not finished; run it again");
-        }
+        Seeding.requireFinished(folder.dir());
         Topology topology = layout.intendedTopology();
         if (folder.storedMap().isEmpty()) {
             DataPlacement.checkTerms(folder, layout, topology);

@@ -122,7 +122,8 @@ final class Readiness {
                 // A question that was once refused counts as a retry, and an idle gateway admits few of those.
                 String lookUp = "GET /v1/keys/" + UUID.randomUUID();
                 HttpResponse<String> answer = api.send(gateway, callers.get(shard), lookUp, "");
-                if (answer.statusCode() != 200) {
+                // A group that has lost history has been reached, and is named later.
+                if (answer.statusCode() != 200 && !answer.body().contains("history_lost")) {
                     return Optional.of(new Obstacle(
                             gateway, gateway.name() + " cannot reach shard " + shard + ": " + answer.body()));
                 }

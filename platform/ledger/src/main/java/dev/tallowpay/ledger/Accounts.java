@@ -11,7 +11,9 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Credit;
+import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.Found;
+import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Transfer;
@@ -21,10 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Balances, and the only way to change them: a transfer, whose two entries sum to zero. */
 final class Accounts {
-    /**
-     * How far below zero an operator may go. All money but opening credit comes from operators, and
-     * it would take 9,000 of them at this limit to fill a 64-bit balance.
-     */
+    /** How far below zero an operator may go. */
     static final long ISSUE_LIMIT = 1_000_000_000_000_000L;
 
     private final long openingCredit;
@@ -36,13 +35,33 @@ final class Accounts {
     }
 
     void readBalance(Exchange exchange) {
-        exchange.read(
-                Read.newBuilder()
-                        .setCounter(Transfers.balance(opening(exchange.view().caller())))
-                        .build(),
-                found -> exchange.answer(Response.newBuilder()
-                        .setAccount(Account.newBuilder()
-                                .setBalance(FieldReader.sint64Of(found, Found.NUMBER_FIELD_NUMBER)))));
+        Read balance = Read.newBuilder()
+                .setCounter(Transfers.balance(opening(exchange.view().caller())))
+                .build();
+        exchange.read(balance, found -> {
+            long total = FieldReader.sint64Of(found, Found.NUMBER_FIELD_NUMBER);
+            if (total < Transfers.LEAST_WITH_CARRY) {
+                exchange.answer(
+                        Response.newBuilder().setAccount(Account.newBuilder().setBalance(total)));
+            } else {
+                readWithCarry(exchange, balance);
+            }
+        });
+    }
+
+    /** Both parts at one instant. Hardly any account has the second, which costs the store another row. */
+    private static void readWithCarry(Exchange exchange, Read balance) {
+        Query.Builder query = Query.newBuilder()
+                .setOwner(exchange.view().caller().text())
+                .addReads(balance)
+                .addReads(Read.newBuilder().setCounter(Transfers.carried()));
+        exchange.ask(StoreRequest.newBuilder().setQuery(query).build().toByteArray(), answer -> {
+            Findings parts = Trusted.parse(Findings.parser(), answer);
+            exchange.answer(Response.newBuilder()
+                    .setAccount(Account.newBuilder()
+                            .setBalance(parts.getFound(0).getNumber())
+                            .setCarried(parts.getFound(1).getNumber())));
+        });
     }
 
     /**

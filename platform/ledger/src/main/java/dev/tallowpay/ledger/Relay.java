@@ -119,6 +119,9 @@ final class Relay {
             deliver(parcel, sends >= BUSY_SENDS || waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
         }
         pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false));
+        if (pulled.hasTestimony()) {
+            store.ask(source, StoreRequest.newBuilder().setTransaction(pulled.getTestimony()), _ -> {}, _ -> {});
+        }
         if (pulled.getMoveWaits()) {
             mover.start();
         }

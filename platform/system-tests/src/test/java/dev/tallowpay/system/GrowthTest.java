@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.cut.Books;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.system.Shoppers.Order;
@@ -35,9 +36,11 @@ class GrowthTest extends CommandTest {
             List<Order> orders;
             long takings;
             try (TestCluster cluster = TestCluster.up(control)) {
+                Cluster beforeTheGrowth = Cluster.open(d);
                 killOnceItSays("Moving", "apply", "--dir", d, "--topology", grown);
                 restart(cluster, cluster.leader(0));
                 tallowpay("apply", "--dir", d, "--topology", grown).ok();
+                assertThat(Books.of(beforeTheGrowth).balanced()).isTrue();
                 assertOldOwnersHaveMoved(Placement.of(Cluster.open(d).slotTable()));
                 StoredFormatTest.assertSameAnswers(cluster, sample);
 

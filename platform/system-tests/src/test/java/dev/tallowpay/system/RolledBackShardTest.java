@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,41 +58,36 @@ class RolledBackShardTest {
             await(() -> tryToPay(cluster).status() == 201);
             awaitCredits(cluster, 7);
 
-            paymentsMadeBeforeThePayersHearOfTheirRollbackSettle(cluster);
+            thePayersCallNoKeyOpenBeforeTheyHearOfTheirRollback(cluster);
         }
     }
 
-    /** They reuse sequence numbers that the payees have seen, and go past them. */
-    private void paymentsMadeBeforeThePayersHearOfTheirRollbackSettle(TestCluster cluster) throws IOException {
+    /** Their only witness is down, so they cannot know. */
+    private void thePayersCallNoKeyOpenBeforeTheyHearOfTheirRollback(TestCluster cluster) throws IOException {
         Cluster control = cluster.control();
-        String operator = IntStream.iterate(0, n -> n + 1)
-                .mapToObj(n -> "operator:" + n)
-                .filter(name -> new Placement(2).shardOf(name) == PAYERS)
-                .findFirst()
-                .orElseThrow();
-        String payee = IntStream.iterate(0, n -> n + 1)
-                .mapToObj(Integer::toString)
-                .filter(id -> new Placement(2).shardOf("shopper:" + id) == PAYEES)
-                .findFirst()
-                .orElseThrow();
-        long before = cluster.balance("shopper:" + payee);
         control.stop(replicas(control, PAYEES));
         restore(control, PAYERS, "old");
-        for (int i = 0; i < 10; i++) {
-            String topUp = "{\"shopper\": \"%s\", \"amount\": 1}".formatted(payee);
-            assertThat(cluster.write(operator, "POST /v1/top-ups", "t" + i, topUp)
-                            .status())
-                    .isEqualTo(201);
+
+        assertThat(cluster.read(SHOPPER, "/v1/keys/old0").body().path("state").asText())
+                .isEqualTo("applied");
+        for (String request : List.of("GET /v1/keys/new0", "POST /v1/keys/new0/close")) {
+            await(() -> {
+                Answer answer = cluster.attempt(cluster.gateway(0), SHOPPER, request, "", "");
+                assertThat(answer.definite()).as("%s", answer).isFalse();
+                return answer.body().path("code").asText().equals("unavailable");
+            });
         }
 
         assertFoundOut(cluster, PAYERS);
-        await(() -> cluster.balance("shopper:" + payee) == before + 10);
+        assertThat(cluster.balance(MERCHANT)).isEqualTo(7);
 
-        Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
+        assertThat(Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS)
+                        .ok())
+                .contains("-4");
         await(() -> tryToPay(cluster).status() == 201);
-        Shell.Result books = Shell.tallowpay("books", "--dir", control.dir());
-        assertThat(books.out()).as("four credits have lost their charges").containsPattern("difference +4\n");
-        assertThat(books.exitCode()).isEqualTo(1);
+        assertThat(Shell.tallowpay("books", "--dir", control.dir()).ok())
+                .as("four credits have lost their charges")
+                .containsPattern("loss balances +1 +-4\n");
     }
 
     private static void assertFoundOut(TestCluster cluster, int group) {

@@ -170,6 +170,24 @@ class SettlementTest {
         }
     }
 
+    @Test
+    void aWriteWithinOneShardIsFollowedByOneSendToAnother() throws IOException {
+        try (World world = new World(1, 1, 3, 2)) {
+            world.time.pass(PROMISE);
+            List<Integer> destinations = new ArrayList<>();
+            world.onServed = (call, request) -> request.getDeliver().getParcelsList().stream()
+                    .flatMap(parcel -> parcel.getSendsList().stream())
+                    .forEach(_ -> destinations.add(call.shard()));
+
+            world.ask(Calls.close(world.subjectOn(0, "shopper:s"), "k"));
+            world.time.pass(PROMISE);
+            assertThat(destinations).containsExactly(1);
+
+            world.time.pass(Duration.ofMinutes(1));
+            assertThat(destinations).containsExactly(1);
+        }
+    }
+
     private static long lagMillis(World world) {
         return (Long)
                 Objects.requireNonNull(world.ledgers.getFirst().role().status().get("settlement_lag_ms"));

@@ -76,7 +76,7 @@ class StalenessTest {
         stalestMillis = 0;
         World world = new World(seed, 3, 1, 2, cramped ? CRAMPED : World.PRICING);
         world.onServed = (_, request) -> {
-            if (request.hasTransaction()) {
+            if (request.getTransaction().hasOnce()) {
                 Mutation.Put put = request.getTransaction()
                         .getBranches(0)
                         .getSends(0)

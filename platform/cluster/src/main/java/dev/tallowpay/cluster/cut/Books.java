@@ -20,6 +20,9 @@ public record Books(Instant at, SortedMap<String, Line> balances, Line inTransit
     private static final String SHOPPER = "shopper";
     private static final String OPERATOR = "operator";
 
+    /** The kind of the one account that stands for the other side of what went with lost history. */
+    static final String LOSS = "loss";
+
     /** So many amounts, of which so many are below zero, and their sum. */
     public record Line(long count, long negative, BigInteger total) {
         static final Line EMPTY = new Line(0, 0, BigInteger.ZERO);
@@ -60,7 +63,7 @@ public record Books(Instant at, SortedMap<String, Line> balances, Line inTransit
 
     public long overdrawn() {
         return balances.entrySet().stream()
-                .filter(line -> !line.getKey().equals(OPERATOR))
+                .filter(line -> !Set.of(OPERATOR, LOSS).contains(line.getKey()))
                 .mapToLong(line -> line.getValue().negative())
                 .sum();
     }

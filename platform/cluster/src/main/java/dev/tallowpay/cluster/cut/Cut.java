@@ -117,7 +117,7 @@ final class Cut implements AutoCloseable {
     private Comparison compare(int shard) throws IOException {
         Comparison comparison = Comparison.parseFrom(confront(shard, "compare"));
         if (comparison.getWitnessesCount() > 0) {
-            throw new IOException("store group %d lacks payments that groups %s have settled with it"
+            throw new IOException("store group %d lacks writes that groups %s have heard of"
                     .formatted(shard, comparison.getWitnessesList()));
         }
         return comparison;

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Consoles;
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Roster;
@@ -52,17 +51,19 @@ public final class Groups {
         });
     }
 
-    /** Lets a group that has lost history take writes again, without what it lost. */
-    public void acceptLoss(int group) throws IOException {
-        if (group < 0 || group >= replicas.size() / Roster.REPLICAS) {
-            throw new InputException("there is no store group " + group);
-        }
-        Replica leader = leading(group);
-        if (!leader.facts().has("history_lost")) {
-            throw new InputException("store group " + group + " knows of no lost history");
-        }
-        try (ConsoleClient console = consoles.connect(leader.slot(), WRITE_PATIENCE)) {
-            console.ask("accept-loss");
+    int count() {
+        return replicas.size() / Roster.REPLICAS;
+    }
+
+    /** Whether the group's leader reports this fact. */
+    boolean says(int group, String fact) throws IOException {
+        return leading(group).facts().has(fact);
+    }
+
+    /** Has the group's leader put a command through its log. */
+    byte[] write(int group, String... words) throws IOException {
+        try (ConsoleClient console = consoles.connect(leader(group), WRITE_PATIENCE)) {
+            return console.ask(words);
         }
     }
 

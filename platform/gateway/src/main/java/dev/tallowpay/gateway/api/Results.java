@@ -6,6 +6,7 @@ import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.QuoteLine;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.json.JsonWriter;
+import dev.tallowpay.store.api.Transfers;
 
 /**
  * The JSON of successful answers. A write's body depends on nothing but the stored result, which is what makes a
@@ -43,7 +44,12 @@ final class Results {
                 json.member("amount", response.getToppedUp().getAmount());
             }
             case QUOTE -> quote(json, response.getQuote());
-            case ACCOUNT -> json.member("balance", response.getAccount().getBalance());
+            case ACCOUNT ->
+                json.member(
+                        "balance",
+                        Transfers.whole(
+                                response.getAccount().getBalance(),
+                                response.getAccount().getCarried()));
             case ORDERS -> new Pages(json).orders(response.getOrders(), caller);
             case EVENTS -> new Pages(json).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.json;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 
 /** Writes one JSON object at a time into a buffer that it keeps. Names are ASCII, and need no escapes. Not thread-safe. */
@@ -57,6 +58,10 @@ public final class JsonWriter {
             rest /= 10;
         } while (rest != 0);
         return put(',');
+    }
+
+    public JsonWriter member(String name, BigInteger value) {
+        return name(name).put(value.toString()).put(',');
     }
 
     public JsonWriter member(String name, boolean value) {

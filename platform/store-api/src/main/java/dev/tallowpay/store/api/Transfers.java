@@ -1,13 +1,30 @@
 package dev.tallowpay.store.api;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 
 /** What a {@link Transfer} means, in the terms of a general transaction. */
 public final class Transfers {
     /** The number of the total that transfers move, and of the feed that lists them. */
     public static final int ACCOUNT = 0;
 
+    /** The total that holds what the account's own has no room for, in {@link #CARRY}s. */
+    public static final int CARRIED = 7;
+
+    public static final long CARRY = 1L << 62;
+
+    /** While anything is carried, the account's total is at least this, so it covers any transfer. */
+    public static final long LEAST_WITH_CARRY = StoreLimits.AMOUNT;
+
     private Transfers() {}
+
+    public static BigInteger whole(long total, long carried) {
+        return BigInteger.valueOf(carried).multiply(BigInteger.valueOf(CARRY)).add(BigInteger.valueOf(total));
+    }
+
+    public static Counter carried() {
+        return Counter.newBuilder().setTotal(CARRIED).build();
+    }
 
     public static Transaction asTransaction(Transfer transfer) {
         return Transaction.newBuilder()

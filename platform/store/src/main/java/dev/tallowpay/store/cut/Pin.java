@@ -64,7 +64,7 @@ record Pin(Path folder, int shard, int shards, int foundingShards) {
                     throw new CancellationException("nobody waits for the sums");
                 }
                 balances.computeIfAbsent(owner.substring(0, Math.max(0, owner.indexOf(':'))), _ -> new Tally())
-                        .add(balance);
+                        .add(state.whole(owner, balance));
             });
             others().forEach(other -> state.creditsInTransit(other, recollections.get(other), inTransit::add));
         }

@@ -18,6 +18,7 @@ import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Tail;
+import dev.tallowpay.store.api.Transaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +76,10 @@ public final class StoreConsole implements Console {
                 ask(StoreRequest.newBuilder().setTail(Tail.getDefaultInstance()))
                         .thenApply(_ -> Long.toString(source.appliedIndex()).getBytes(UTF_8));
             case "accept-loss" -> ask(StoreRequest.newBuilder().setAcceptLoss(AcceptLoss.getDefaultInstance()));
+            case "transact" ->
+                ask(StoreRequest.newBuilder()
+                        .setTransaction(Trusted.parse(
+                                Transaction.parser(), HexFormat.of().parseHex(words.get(1)))));
             case "give" ->
                 ask(StoreRequest.newBuilder()
                         .setGive(Trusted.parse(Move.parser(), HexFormat.of().parseHex(words.get(1)))));

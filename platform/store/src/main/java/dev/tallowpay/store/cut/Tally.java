@@ -10,9 +10,13 @@ final class Tally {
     private BigInteger total = BigInteger.ZERO;
 
     void add(long amount) {
+        add(BigInteger.valueOf(amount));
+    }
+
+    void add(BigInteger amount) {
         count++;
-        negative += amount < 0 ? 1 : 0;
-        total = total.add(BigInteger.valueOf(amount));
+        negative += amount.signum() < 0 ? 1 : 0;
+        total = total.add(amount);
     }
 
     Sum toSum() {

@@ -69,6 +69,7 @@ public final class Replica implements Role {
     private final Snapshots snapshots;
     private final Repair repair;
     private final Ticker ticker;
+    private final Probation probation;
     private final StoreConsole console;
     private final ReplicaMetrics metrics;
 
@@ -120,7 +121,8 @@ public final class Replica implements Role {
                         new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
-        console = new StoreConsole(node, this::take, applier, folder.snapshots());
+        probation = new Probation(node, peers.self(), raft, applier::status, this::take);
+        console = new StoreConsole(node, probation, applier, folder.snapshots());
     }
 
     /** Call on the loop. The replica takes over the state machine. */
@@ -135,6 +137,7 @@ public final class Replica implements Role {
     private void listen() {
         node.serve(console.handler());
         peers.onMessage((from, message) -> handle(() -> {
+            probation.hear(from, message);
             raft.receive(from, message);
             if (raft.admitted()) {
                 snapshots.receive(from, message);
@@ -281,6 +284,7 @@ public final class Replica implements Role {
     public Map<String, Object> status() {
         Map<String, Object> facts = currentStatus().toMap();
         facts.putAll(applier.status());
+        probation.addTo(facts);
         return facts;
     }
 

@@ -7,16 +7,35 @@ import java.util.Map;
 /**
  * Whether a shard and the others hold the same history of settlement.
  *
+ * @param shards how many it has heard of, itself included
  * @param comparedTerm the last term in which it has compared with all of them
  * @param witnesses the shards that recollect something which this one lacks
  * @param losers the shards that lack something which this one recollects
  */
-record Agreement(long comparedTerm, List<Integer> witnesses, List<Integer> losers) {
+public record Agreement(int shards, long comparedTerm, List<Integer> witnesses, List<Integer> losers) {
+    private static final String GROUPS = "groups";
+    private static final String COMPARED_TERM = "compared_term";
+    private static final String HISTORY_LOST = "history_lost";
+
+    /** Whether a state with this status has compared in this term, with at least so many shards in all. */
+    public static boolean compared(Map<String, Object> status, long term, int shards) {
+        return status.get(COMPARED_TERM) instanceof Long compared && compared == term && heardOf(status, shards);
+    }
+
+    public static boolean heardOf(Map<String, Object> status, int shards) {
+        return status.get(GROUPS) instanceof Integer heard && heard >= shards;
+    }
+
+    public static boolean lostHistory(Map<String, Object> status) {
+        return status.containsKey(HISTORY_LOST);
+    }
+
     Map<String, Object> toMap() {
         Map<String, Object> facts = new LinkedHashMap<>();
-        facts.put("compared_term", comparedTerm);
+        facts.put(GROUPS, shards);
+        facts.put(COMPARED_TERM, comparedTerm);
         if (!witnesses.isEmpty()) {
-            facts.put("history_lost", "this group lacks payments that groups " + witnesses + " have settled with it");
+            facts.put(HISTORY_LOST, "this group lacks writes that groups " + witnesses + " have heard of");
         }
         if (!losers.isEmpty()) {
             facts.put("history_lost_by", "groups " + losers);

@@ -62,6 +62,7 @@ final class Links {
 
     Agreement agreement() {
         return new Agreement(
+                shard.shards(),
                 others().mapToLong(other -> with(other).comparedTerm()).min().orElse(term),
                 others().filter(other -> with(other).lostHistory()).boxed().toList(),
                 others().filter(other -> with(other).otherLostHistory()).boxed().toList());

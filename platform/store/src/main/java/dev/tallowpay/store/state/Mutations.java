@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.Counter;
 import dev.tallowpay.store.api.Mutation;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.api.Transfers;
 import java.util.List;
 
 /** Changes owners on this shard. Nothing here can fail, so a list of mutations is never half made. */
@@ -18,8 +19,15 @@ final class Mutations {
     }
 
     void make(Arrival arrival) {
-        if (arrival.credit() != null) {
-            accounts.credit(accounts.find(arrival.ownerKey()), arrival.credit());
+        FlatCredit credit = arrival.credit();
+        if (credit != null) {
+            Account payee = accounts.find(arrival.ownerKey());
+            long balance = payee.balanceOr(credit.payeeInitial());
+            if (Carry.overflows(balance, credit.amount())) {
+                Carry.makeRoom(owners.forWriting(StorageKeys.ownerName(arrival.ownerKey())), balance);
+                payee = accounts.find(arrival.ownerKey());
+            }
+            accounts.credit(payee, credit);
         }
         if (!arrival.mutations().isEmpty()) {
             make(owners.forWriting(StorageKeys.ownerName(arrival.ownerKey())), arrival.mutations());
@@ -59,7 +67,12 @@ final class Mutations {
 
     private static void add(Owner owner, Counter counter, long delta) {
         if (counter.hasTotal()) {
-            owner.setTotal(counter.getTotal(), saturatedSum(owner.count(counter), delta));
+            long before = owner.count(counter);
+            long after = saturatedSum(before, delta);
+            owner.setTotal(counter.getTotal(), after);
+            if (counter.getTotal() == Transfers.ACCOUNT && Carry.runsLow(before, after)) {
+                Carry.refill(owner, after);
+            }
             return;
         }
         Row stored = owner.head().row(counter.getRow());

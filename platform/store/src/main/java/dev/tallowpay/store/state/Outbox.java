@@ -14,6 +14,7 @@ import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The sending half of settlement: one ordered stream for each destination shard. */
 final class Outbox {
@@ -30,6 +31,7 @@ final class Outbox {
 
     private final Holdings shard;
     private final Links links;
+    private final Testimony testimony;
     private final FieldWriter writer = new FieldWriter();
     private final PerShard<OutboxStream> streams;
 
@@ -41,7 +43,8 @@ final class Outbox {
 
     private long bestRankSeenMillis;
 
-    Outbox(Holdings shard, PerShard<Feed> feeds, Links links) {
+    Outbox(Holdings shard, PerShard<Feed> feeds, Links links, Testimony testimony) {
+        this.testimony = testimony;
         this.shard = shard;
         this.links = links;
         this.streams = new PerShard<>(destination -> new OutboxStream(feeds.of(destination)));
@@ -66,6 +69,7 @@ final class Outbox {
     }
 
     private long epochOfNext(int destination, long proposed) {
+        testimony.sent();
         return links.with(destination).send(streams.of(destination).lastSequence() + 1, proposed, links.term());
     }
 
@@ -101,7 +105,18 @@ final class Outbox {
                 pulled.addComparisons(parcelFor(destination));
             }
         }
+        if (!pulled.getOutranked() && !links.lostHistory()) {
+            testimony.toOneOf(idleDestinations()).ifPresent(pulled::setTestimony);
+        }
         return pulled.addAllBacklogs(backlogs(nowMillis)).build();
+    }
+
+    /** From the next shard on. One that is down soon has a send waiting, and is passed over. */
+    private IntStream idleDestinations() {
+        return IntStream.range(1, shard.shards())
+                .map(step -> (shard.number() + step) % shard.shards())
+                .filter(other ->
+                        streams.of(other).backlog() == 0 && !links.with(other).otherLostHistory());
     }
 
     private Parcel.Builder parcelFor(int destination) {

@@ -54,9 +54,14 @@ final class Payments {
         }
         Account payer = accounts.find(transfer.payerKey());
         Account payee = destination == shard.number() ? accounts.find(transfer.payeeKey()) : null;
-        if (payer.balanceOr(transfer.payerInitial())
-                        < transfer.floor() + transfer.credit().amount()
-                || (payee != null && !accounts.areApart(payer, payee))) {
+        long balance = payer.balanceOr(transfer.payerInitial());
+        long amount = transfer.credit().amount();
+        if (balance < transfer.floor() + amount
+                || Carry.runsLow(balance, balance - amount)
+                || (payee != null
+                        && (!accounts.areApart(payer, payee)
+                                || Carry.overflows(
+                                        payee.balanceOr(transfer.credit().payeeInitial()), amount)))) {
             return false;
         }
         paid.add(transfer.onceKey(), accounts.transfer(payer, payee, transfer));

@@ -8,10 +8,12 @@ import dev.tallowpay.store.api.Recollection;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
+import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.HeadRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -111,6 +113,16 @@ public final class SavedState implements AutoCloseable {
             }
             return true;
         });
+    }
+
+    /** The balance with what has been carried out of it, for an owner that {@link #balances} has visited. */
+    public BigInteger whole(String owner, long balance) {
+        if (balance < Transfers.LEAST_WITH_CARRY) {
+            return BigInteger.valueOf(balance);
+        }
+        byte[] key = StorageKeys.owner(owner);
+        Head head = new Head(table, key, Records.parse(HeadRecord.parser(), table, key));
+        return Transfers.whole(balance, head.total(Transfers.CARRIED).orElse(0));
     }
 
     /** Visits the amounts that this shard has sent to another, and that the other does not recollect. */

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Backlog;
+import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Findings;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Query;
@@ -8,6 +9,7 @@ import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.api.Transaction;
 import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
@@ -31,6 +33,7 @@ final class Shard {
     private final PublishedChanges published;
     private final Links links;
     private final Outbox outbox;
+    private final Testimony testimony;
     private final Inbox inbox;
     private final Transactions transactions;
     private final Payments payments;
@@ -56,7 +59,8 @@ final class Shard {
         this.published = new PublishedChanges(feeds);
         PerShard<Feed> outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
         this.links = new Links(holdings, table, outgoing, stored);
-        this.outbox = new Outbox(holdings, outgoing, links);
+        this.testimony = new Testimony(holdings);
+        this.outbox = new Outbox(holdings, outgoing, links, testimony);
         Mutations mutations = new Mutations(owners, accounts, published);
         this.inbox = new Inbox(holdings, checks, mutations, links, outbox);
         this.transactions = new Transactions(holdings, owners, keys, mutations, outbox, links);
@@ -106,6 +110,9 @@ final class Shard {
             payments.prefetch(transfers);
             for (int i = 0; i < some.size(); i++) {
                 FlatTransfer transfer = transfers.get(i);
+                if (transfer != null) {
+                    testimony.changing();
+                }
                 if (transfer == null || !payments.tryToMake(transfer, appliedTimeMillis())) {
                     StoreResponse response = write(some.get(i), answer);
                     if (answer) {
@@ -146,11 +153,13 @@ final class Shard {
                 }
                 case TRANSACTION -> {
                     checks.check(request.getTransaction(), command.length);
+                    testimony.changing();
                     response.setDecision(transactions.decide(request.getTransaction(), appliedTimeMillis()));
                 }
                 case CLOSE_KEY -> {
                     KeyRef key = request.getCloseKey();
                     checks.checkLocal(key.getOwner());
+                    testimony.changing();
                     response.setDecision(transactions.close(key));
                 }
                 case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver(), appliedTimeMillis()));
@@ -164,7 +173,10 @@ final class Shard {
                         response.setShipment(departures.shipmentAfter(receipt));
                     }
                 }
-                case SHIPMENT -> response.setShipmentReceipt(imports.take(request.getShipment()));
+                case SHIPMENT -> {
+                    testimony.changing();
+                    response.setShipmentReceipt(imports.take(request.getShipment()));
+                }
                 default -> throw new InvalidRequest("not a write");
             }
         } catch (InvalidRequest e) {
@@ -183,8 +195,9 @@ final class Shard {
                 case LOOK_UP_KEY -> {
                     KeyRef key = request.getLookUpKey();
                     checks.checkLocal(key.getOwner());
-                    response.setDecision(keys.lookUp(owners.forReading(key.getOwner()), key.getKey()));
+                    response.setDecision(transactions.lookUp(key, links.lostHistory()));
                 }
+                case IF_SETTLED -> response.setDecision(ifSettled(request.getIfSettled()));
                 case QUERY -> {
                     checks.check(request.getQuery(), query.length);
                     response.setFindings(find(request.getQuery()));
@@ -203,6 +216,18 @@ final class Shard {
             response.setNotHere(holdings.describe());
         }
         return response.build();
+    }
+
+    private Decision ifSettled(StoreRequest request) {
+        if (request.hasCloseKey() || request.hasLookUpKey()) {
+            KeyRef key = request.hasCloseKey() ? request.getCloseKey() : request.getLookUpKey();
+            checks.checkLocal(key.getOwner());
+            return transactions.lookUp(key, true);
+        }
+        Transaction transaction =
+                request.hasTransfer() ? Transfers.asTransaction(request.getTransfer()) : request.getTransaction();
+        checks.checkLocal(transaction.getOwner());
+        return transactions.replay(transaction);
     }
 
     Agreement agreement() {

@@ -64,6 +64,20 @@ final class Transactions {
         return open ? HISTORY_LOST : keys.close(owner, key);
     }
 
+    /** With {@code inDoubt}, a key that is not settled here may have been in a history that is lost. */
+    Decision lookUp(KeyRef key, boolean inDoubt) {
+        Decision found = keys.lookUp(owners.forReading(key.getOwner()), key.getKey());
+        return inDoubt && found.getState() == Decision.State.OPEN ? HISTORY_LOST : found;
+    }
+
+    /** Answers a transaction only if its key is settled, and changes nothing. */
+    Decision replay(Transaction transaction) {
+        Decision replay = transaction.hasOnce()
+                ? keys.replay(owners.forReading(transaction.getOwner()), transaction.getOnce())
+                : null;
+        return replay == null ? HISTORY_LOST : replay;
+    }
+
     /** Why nothing can be sent to a shard now; null if it can. */
     @Nullable
     Decision obstacleTo(int destination) {

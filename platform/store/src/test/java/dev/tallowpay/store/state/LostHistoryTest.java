@@ -5,6 +5,7 @@ import static dev.tallowpay.store.state.Build.acknowledge;
 import static dev.tallowpay.store.state.Build.applying;
 import static dev.tallowpay.store.state.Build.closeKey;
 import static dev.tallowpay.store.state.Build.deliver;
+import static dev.tallowpay.store.state.Build.lookUpKey;
 import static dev.tallowpay.store.state.Build.ownersOn;
 import static dev.tallowpay.store.state.Build.page;
 import static dev.tallowpay.store.state.Build.pull;
@@ -111,6 +112,31 @@ class LostHistoryTest {
             }
 
             assertThat(feed(shards, 1, 1)).hasSize(3).isEqualTo(feed(shards, 0, 0));
+        }
+    }
+
+    @Test
+    void theLossOfAWriteThatConcernedNoOtherShardIsFoundOutToo() throws IOException {
+        try (Scratch scratch = Scratch.create();
+                Replica first = new Replica(scratch.resolve("0"), 0, 2);
+                Replica second = new Replica(scratch.resolve("1"), 1, 2)) {
+            List<Replica> shards = List.of(first, second);
+            String owner = OWNERS.getFirst();
+            first.decide(closeKey(owner, "kept"));
+            first.state().checkpoint(scratch.resolve("old"));
+            first.decide(closeKey(owner, "lost"));
+            first.decide(StoreRequest.newBuilder()
+                    .setTransaction(first.ask(pull(0)).getPulled().getTestimony())
+                    .build());
+            settle(shards);
+            assertThat(first.ask(pull(0)).getPulled().hasTestimony()).isFalse();
+
+            first.state().restore(scratch.resolve("old"), () -> false);
+            first.beginTerm();
+            settle(shards);
+
+            assertThat(first.decide(lookUpKey(owner, "lost")).getState()).isEqualTo(Decision.State.HISTORY_LOST);
+            assertThat(first.decide(lookUpKey(owner, "kept")).getState()).isEqualTo(Decision.State.CLOSED);
         }
     }
 

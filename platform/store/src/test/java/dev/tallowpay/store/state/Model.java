@@ -155,13 +155,26 @@ final class Model {
     private void make(Send send) {
         if (send.hasCredit()) {
             Credit credit = send.getCredit();
-            mutate(send.getOwner(), Ops.add(Transfers.balance(credit.getPayeeInitial()), credit.getAmount()));
+            Counter balance = Transfers.balance(credit.getPayeeInitial());
+            long before = valueOf(data(send.getOwner()), balance);
+            if (Transfers.whole(before, 0)
+                            .add(BigInteger.valueOf(credit.getAmount()))
+                            .bitLength()
+                    >= Long.SIZE) {
+                carry(data(send.getOwner()), before, 1);
+            }
+            mutate(send.getOwner(), Ops.add(balance, credit.getAmount()));
             mutate(send.getOwner(), Ops.append(0, Transfers.payeesPosting(credit)));
             if (!credit.getReference().isEmpty()) {
                 data(send.getOwner()).credits.put(credit.getReference(), credit.getAmount());
             }
         }
         send.getMutationsList().forEach(mutation -> mutate(send.getOwner(), mutation));
+    }
+
+    private void carry(Data data, long balance, long carries) {
+        data.totals.put(Transfers.ACCOUNT, balance - carries * Transfers.CARRY);
+        data.totals.put(Transfers.CARRIED, valueOf(data, Transfers.carried()) + carries);
     }
 
     private void mutate(String owner, Mutation mutation) {
@@ -185,13 +198,20 @@ final class Model {
                         .add(mutation.getAppend().getValue());
             default -> {
                 Counter counter = mutation.getAdd().getCounter();
-                long sum = BigInteger.valueOf(valueOf(data, counter))
+                long before = valueOf(data, counter);
+                long sum = BigInteger.valueOf(before)
                         .add(BigInteger.valueOf(mutation.getAdd().getDelta()))
                         .min(BigInteger.valueOf(Long.MAX_VALUE))
                         .max(BigInteger.valueOf(Long.MIN_VALUE))
                         .longValueExact();
                 if (counter.hasTotal()) {
                     data.totals.put(counter.getTotal(), sum);
+                    if (counter.getTotal() == Transfers.ACCOUNT
+                            && before >= Transfers.LEAST_WITH_CARRY
+                            && sum < Transfers.LEAST_WITH_CARRY
+                            && valueOf(data, Transfers.carried()) > 0) {
+                        carry(data, sum, -1);
+                    }
                 } else {
                     Row old = data.rows.getOrDefault(counter.getRow(), Row.getDefaultInstance());
                     data.rows.put(

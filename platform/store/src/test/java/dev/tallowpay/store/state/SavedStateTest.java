@@ -15,7 +15,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.StoreLimits;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +91,25 @@ class SavedStateTest {
         assertThat(payeesBefore.holds(0, payersAfter.recollectionOf(1)))
                 .as("let go of but not received")
                 .isFalse();
+    }
+
+    @Test
+    void aBalancePassesSixtyFourBitsAndCanAllBeSpent() throws IOException {
+        BigInteger whole = BigInteger.ZERO;
+        for (int shard = 0; shard < 2; shard++) {
+            for (String payer : ownersOn(shard, 2, "rich", 7)) {
+                (shard == 0 ? payers : payees).decide(transfer(payer, once("k"), PAYEE, StoreLimits.AMOUNT - 1));
+                whole = whole.add(BigInteger.valueOf(StoreLimits.AMOUNT - 1));
+            }
+        }
+        carry();
+        assertThat(save(payees, 1).whole(PAYEE, payees.balance(PAYEE))).isEqualTo(whole);
+
+        for (int i = 0; i < 14; i++) {
+            assertThat(payees.balance(PAYEE)).isGreaterThanOrEqualTo(StoreLimits.AMOUNT - 1);
+            payees.decide(transfer(PAYEE, once("k" + i), PAYER, StoreLimits.AMOUNT - 1));
+        }
+        assertThat(save(payees, 1).whole(PAYEE, payees.balance(PAYEE))).isZero();
     }
 
     private void pay(long amount) {

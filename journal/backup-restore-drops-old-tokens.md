@@ -1,0 +1,17 @@
+# A restore refused tokens from before an unfinished rotation
+
+**Found by:** An independent tester.
+
+**How it showed:** After `rotate token`, `backup` and a restore, five of five valid tokens got 401.
+
+## Cause
+
+The backup kept `token.key`, and not `.previous` or `.next`.
+
+## Fix
+
+`TokenKeyFiles` reads and writes all three as one set. They are read again when the backup is committed, since the copy may take hours.
+
+**Test:** `RestoreTest.aRestoreAcceptsTheTokenKeysThatTheClusterLastDid`.
+
+**Cost:** None.

@@ -1,0 +1,55 @@
+package dev.tallowpay.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.KeyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlueprintTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void theUsersOwnCertificateOutlivesItsMachine() throws IOException {
+        Path machine = dir.resolve("machine");
+        init("machine/issuer", "tls: true");
+        Blueprint blueprint = Blueprint.of(init(
+                "machine/prod",
+                "gateway_certificate: {chain: machine/issuer/tls/gateway.pem, key: machine/issuer/tls/gateway.key}"));
+        String chain = Files.readString(machine.resolve("issuer/tls/gateway.pem"));
+        String key = Files.readString(machine.resolve("issuer/tls/gateway.key"));
+        Folders.delete(machine);
+
+        Seeding.begin(dir.resolve("new"), blueprint, "1", Optional.empty()).close();
+
+        KeyFiles restored = Objects.requireNonNull(
+                Cluster.open(dir.resolve("new")).topology().gatewayCertificate());
+        assertThat(restored.certificate()).hasContent(chain);
+        assertThat(restored.key()).hasContent(key);
+    }
+
+    @Test
+    void anInterruptedRestoreIsNotFinishedWithAnotherTopology() throws IOException {
+        Blueprint plain = Blueprint.of(init("plain", "tls: false"));
+        Blueprint secure = Blueprint.of(init("secure", "tls: true"));
+        Seeding.begin(dir.resolve("new"), plain, "1", Optional.empty()).close();
+
+        assertThatThrownBy(() -> Seeding.begin(dir.resolve("new"), secure, "2", Optional.empty()))
+                .hasMessageContaining("half restored");
+        Seeding.begin(dir.resolve("new"), plain, "3", Optional.empty()).close();
+    }
+
+    private Cluster init(String name, String setting) throws IOException {
+        Path file = Files.writeString(
+                dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: 3, " + setting + "}");
+        return Cluster.init(dir.resolve(name), Topology.load(file.toString()));
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tallowpay.store.replica;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.wire.Message;
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Deliver;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.state.Agreement;
+import dev.tallowpay.store.state.StateMachine;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Stands before a leader's handler while the group's data may be an older copy: after two of its replicas have
+ * {@linkplain Restarts started}, until it has compared its history with every other group's. Meanwhile it answers only for
+ * keys that are settled, and takes no credits or slots. Nothing here is replicated. Use on the loop.
+ */
+final class Probation implements Service {
+    private static final Reply NOT_YET = new Reply.Refused(Cause.UNAVAILABLE);
+
+    private final Node node;
+    private final Raft raft;
+    private final Supplier<Map<String, Object>> state;
+    private final Service replica;
+    private final Restarts restarts;
+
+    /** A leader that had the whole history once keeps it for its term. */
+    private long trustedTerm;
+
+    /** {@code state} gives the state machine's latest status. */
+    Probation(Node node, int self, Raft raft, Supplier<Map<String, Object>> state, Service replica) {
+        this.node = node;
+        this.raft = raft;
+        this.state = state;
+        this.replica = replica;
+        restarts = new Restarts(self);
+    }
+
+    /** Call before the Raft core gets the message. */
+    void hear(int from, Message message) {
+        if (message.hasInquiry()) {
+            restarts.started(from, Math.max(raft.term(), message.getTerm()));
+        } else if (restarts.any() && message.getTerm() == raft.term() && compared()) {
+            restarts.heardInSoundTerm(from, message, raft.serving());
+        }
+    }
+
+    void addTo(Map<String, Object> facts) {
+        if (inDoubt()) {
+            facts.put("awaits_comparison", "it takes no new keys until a ledger has reached every other group");
+        }
+    }
+
+    @Override
+    public void call(Call call, Consumer<Reply> done) {
+        if (!inDoubt() && !(StateMachine.isDelivery(call.body()) && Agreement.lostHistory(state.get()))) {
+            replica.call(call, done);
+            return;
+        }
+        try {
+            restrict(call, StoreRequest.parseFrom(call.body()), done);
+        } catch (InvalidProtocolBufferException malformed) {
+            replica.call(call, done);
+        }
+    }
+
+    private void restrict(Call call, StoreRequest request, Consumer<Reply> done) {
+        switch (request.getKindCase()) {
+            case TRANSACTION, TRANSFER, CLOSE_KEY, LOOK_UP_KEY ->
+                pass(
+                        call,
+                        StoreRequest.newBuilder().setIfSettled(request),
+                        reply -> done.accept(
+                                call.context().flow() != Flow.SETTLEMENT && onlyInDoubt(reply) ? NOT_YET : reply));
+            case DELIVER -> {
+                Deliver.Builder comparisons = request.getDeliver().toBuilder();
+                comparisons.getParcelsBuilderList().forEach(Parcel.Builder::clearSends);
+                pass(call, StoreRequest.newBuilder().setDeliver(comparisons), done);
+            }
+            case PULL -> {
+                introduceLastGroup(call);
+                replica.call(call, done);
+            }
+            case ACCEPT_LOSS -> {
+                long term = raft.term();
+                replica.call(call, reply -> {
+                    if (reply instanceof Reply.Answer) {
+                        trustedTerm = Math.max(trustedTerm, term);
+                    }
+                    done.accept(reply);
+                });
+            }
+            case ACKNOWLEDGE, IF_SETTLED, KIND_NOT_SET -> replica.call(call, done);
+            case QUERY, TAIL, GIVE, ADVANCE, SHIPMENT -> done.accept(NOT_YET);
+        }
+    }
+
+    /** A copy from before a growth compares with the new groups only once it has had a parcel from them. */
+    private void introduceLastGroup(Call pull) {
+        int shards = node.roster().shards();
+        if (!Agreement.heardOf(state.get(), shards)) {
+            Parcel.Builder empty = Parcel.newBuilder().setSource(shards - 1).setDestination(pull.shard());
+            pass(pull, StoreRequest.newBuilder().setDeliver(Deliver.newBuilder().addParcels(empty)), _ -> {});
+        }
+    }
+
+    private void pass(Call call, StoreRequest.Builder request, Consumer<Reply> done) {
+        replica.call(new Call(call.context(), call.shard(), request.build().toByteArray()), done);
+    }
+
+    private boolean onlyInDoubt(Reply reply) {
+        return reply instanceof Reply.Answer answer
+                && answer.as(StoreResponse.parser()).getDecision().getState() == Decision.State.HISTORY_LOST
+                && !Agreement.lostHistory(state.get());
+    }
+
+    private boolean inDoubt() {
+        if (trustedTerm == raft.term() || !raft.serving()) {
+            return false;
+        }
+        // A cluster of one group has nobody to ask.
+        if (restarts.mayHaveLostWrites() && node.roster().shards() > 1 && !compared()) {
+            return true;
+        }
+        trustedTerm = raft.term();
+        return false;
+    }
+
+    private boolean compared() {
+        return Agreement.compared(state.get(), raft.term(), node.roster().shards());
+    }
+}

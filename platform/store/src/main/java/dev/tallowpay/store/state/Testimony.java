@@ -1,0 +1,57 @@
+package dev.tallowpay.store.state;
+
+import dev.tallowpay.store.api.Branch;
+import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Shelves;
+import dev.tallowpay.store.api.Transaction;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Gives a witness to the writes that concern no other shard. They are followed by a send that changes nothing, which its
+ * destination recollects like any other. Only reads look at this, so replicas need not agree on it.
+ */
+final class Testimony {
+    private final Holdings shard;
+    private boolean due;
+
+    Testimony(Holdings shard) {
+        this.shard = shard;
+    }
+
+    /** Call before a write, since that may make a send of its own. */
+    void changing() {
+        due = true;
+    }
+
+    void sent() {
+        due = false;
+    }
+
+    /** A send to the first of these shards that has a slot, if one is due. */
+    Optional<Transaction> toOneOf(IntStream witnesses) {
+        if (!due) {
+            return Optional.empty();
+        }
+        return witnesses
+                .filter(witness -> !shard.placement().slotsOf(witness).isEmpty())
+                .mapToObj(this::sendTo)
+                .findFirst();
+    }
+
+    private Transaction sendTo(int witness) {
+        String owner = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> "witness:" + n)
+                .filter(name -> shard.placement().shardOf(name) == witness)
+                .findFirst()
+                .orElseThrow();
+        Send.Builder send = Send.newBuilder()
+                .setOwner(owner)
+                .setEpoch(ThreadLocalRandom.current().nextLong() | 1);
+        return Transaction.newBuilder()
+                .setOwner(Shelves.OWNER)
+                .addBranches(Branch.newBuilder().addSends(send))
+                .build();
+    }
+}

@@ -21,15 +21,17 @@ and its sound log to `damaged/`. No acknowledged checkout could be read.
 **Tests.** `FailingDiskTest` fails each of a flush's syncs in turn, under strace. It, `DatabaseTest.aListedTable…`, `FileLogDamageTest.damageAmongEntries…` and
 `DataFolderTest.settingDataAsideAgain…` were seen to fail on the old code. `DamagedFolderTest.damageThatAllThree…` and `DataFolderTest.dataThatWasSetAside…` were not run on it.
 
-**The other calls.** A preloaded library failed 3% to 100% of one kind of call with EIO, on all three replicas at once, for 22 s at a time under load. Some rounds also killed one or all
+**The other calls.** A preloaded library failed 2% to 100% of one kind of call with EIO, on all three replicas at once, for 22 or 28 s at a time under load. Some rounds also killed one or all
 replicas, or spoilt a journal. Whatever ended was started again.
 
 | Calls | Rounds | Failures injected | Acknowledged checkouts | Lost |
 |---|--:|--:|--:|--:|
 | Syncs; rename, link, unlink, mkdir, rmdir, truncate; writes | 12 | 1,148; 24; 2,149 | 36,084 | 0 |
 | Reads; opens | 10 | 549; 329 | 66,523 | 0 |
+| Renames and the like, with a snapshot in nearly every round | 10 | 304 | 33,784 | 0 |
+| Syncs; opens, likewise | 10 | 1,235; 65 | 31,126 | 0 |
 
-Processes ended only while they were starting. All three were ready within 14 s of each round's end. Few renames and deletions were hit, so those rest mostly on reading.
+Processes ended only while they were starting. All three were ready within 14 s of each round's end.
 In one round, passing read errors made a start set a sound folder aside, which led to taking it back: with the last block of all three logs unreadable for one start,
 all three set their data aside, and after a restart 300 of 300 checkouts were there.
 

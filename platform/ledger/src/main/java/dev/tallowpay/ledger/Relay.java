@@ -41,8 +41,12 @@ final class Relay {
     /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
     private final BitSet delivering = new BitSet();
 
+    /** By destination. One whose call has failed begins again with the smallest. */
+    private final Map<Integer, ParcelSize> sizes = new HashMap<>();
+
     private final Receipts.Builder receipts = Receipts.newBuilder();
     private int rank;
+    private long pulledAt;
     private boolean moreBehindReceipts;
     private boolean pulling;
     private boolean firstInLine;
@@ -88,13 +92,15 @@ final class Relay {
         }
         pulling = true;
         courier.expect();
-        Pull.Builder pull = Pull.newBuilder().setLeaseMillis(LEASE_MILLIS).setRank(rank);
+        Pull.Builder pull =
+                Pull.newBuilder().setLeaseMillis(LEASE_MILLIS).setRank(rank).setPaced(true);
+        sizes.forEach((destination, size) -> pull.putPages(destination, size.pages()));
+        pulledAt = loop.nanos();
         delivering.stream().forEach(pull::addSkipDestinations);
-        store.ask(
-                source,
-                StoreRequest.newBuilder().setPull(pull),
-                answer -> pulled(answer.getPulled()),
-                _ -> pullEnded());
+        store.ask(source, StoreRequest.newBuilder().setPull(pull), answer -> pulled(answer.getPulled()), _ -> {
+            sizes.clear();
+            pullEnded();
+        });
     }
 
     private void pullEnded() {
@@ -116,7 +122,7 @@ final class Relay {
         moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
             int sends = parcel.getSendsCount();
-            deliver(parcel, sends >= BUSY_SENDS || waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
+            deliver(parcel, waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
         }
         pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false));
         if (pulled.hasTestimony()) {
@@ -128,18 +134,25 @@ final class Relay {
         pullEnded();
     }
 
-    private void deliver(Parcel parcel, boolean moreBehind) {
+    private void deliver(Parcel parcel, boolean full) {
         int destination = parcel.getDestination();
+        long began = pulledAt;
         delivering.set(destination);
         courier.take(
                 parcel,
                 receipt -> {
                     delivering.clear(destination);
                     delivered.inc(parcel.getSendsCount());
-                    moreBehindReceipts |= moreBehind;
+                    moreBehindReceipts |= full || parcel.getSendsCount() >= BUSY_SENDS;
+                    // A backup's parcels are small by rule, and so prove nothing about larger ones.
+                    sizes.computeIfAbsent(destination, _ -> new ParcelSize())
+                            .delivered(loop.nanos() - began, full && firstInLine);
                     collect(receipt);
                 },
-                () -> delivering.clear(destination));
+                () -> {
+                    delivering.clear(destination);
+                    sizes.remove(destination);
+                });
     }
 
     private void collect(Receipt receipt) {

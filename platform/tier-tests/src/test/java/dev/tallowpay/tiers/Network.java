@@ -24,6 +24,14 @@ final class Network {
     /** Added to the next message only. */
     Duration nextDelay = Duration.ZERO;
 
+    /** If not zero, all messages take turns on one link of this speed. */
+    long nanosPerByte;
+
+    /** The longest that one message has kept that link to itself. */
+    Duration longestTurn = Duration.ZERO;
+
+    private long linkFreeAt;
+
     Network(Random random) {
         this.random = random;
     }
@@ -42,17 +50,34 @@ final class Network {
             }
         };
         from.after(Duration.ofNanos(remaining), () -> end.accept(new Reply.Unknown(Cause.EXPIRED)));
-        carry(to, () -> {
+        carry(to, call.body().length, () -> {
             if (!call.context().deadline().expiredAt(to.nanos())) {
-                Objects.requireNonNull(to.handler).call(call, reply -> carry(from, () -> end.accept(reply)));
+                Objects.requireNonNull(to.handler)
+                        .call(
+                                call,
+                                reply -> carry(
+                                        from,
+                                        reply instanceof Reply.Answer(byte[] body) ? body.length : 0,
+                                        () -> end.accept(reply)));
             }
         });
     }
 
-    private void carry(Host to, Runnable arrival) {
+    private long onTheLink(long now, int bytes) {
+        if (nanosPerByte == 0) {
+            return 0;
+        }
+        longestTurn = Duration.ofNanos(Math.max(longestTurn.toNanos(), bytes * nanosPerByte));
+        linkFreeAt = Math.max(linkFreeAt, now) + bytes * nanosPerByte;
+        return linkFreeAt - now;
+    }
+
+    private void carry(Host to, int bytes, Runnable arrival) {
         if (random.nextDouble() >= loss) {
             long longest = random.nextDouble() < stragglers ? 2_000_000_000 : 2_000_000;
-            to.after(delay.plus(nextDelay).plusNanos(random.nextLong(100_000, longest)), arrival);
+            to.after(
+                    delay.plus(nextDelay).plusNanos(onTheLink(to.nanos(), bytes) + random.nextLong(100_000, longest)),
+                    arrival);
             nextDelay = Duration.ZERO;
         }
     }

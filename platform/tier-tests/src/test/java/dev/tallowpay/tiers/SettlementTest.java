@@ -97,6 +97,26 @@ class SettlementTest {
         }
     }
 
+    @Test
+    void aBacklogCrossesASlowLinkInParcelsThatHoldUpNothingForLong() throws IOException {
+        try (World world = new World(1, 1, 1, 2)) {
+            String operator = world.subjectOn(0, "operator:o");
+            String shopper = world.subjectOn(1, "shopper:s");
+            world.shardOf(shopper).freeze();
+            for (int i = 0; i < 24_000; i++) {
+                world.send(0, Calls.topUp(operator, "k" + i, shopper, 1), World.BUDGET, World::answer);
+            }
+            world.time.pass(Duration.ofSeconds(2));
+
+            world.network.nanosPerByte = 1_000;
+            world.shardOf(shopper).thaw();
+            world.time.pass(Duration.ofSeconds(15));
+
+            assertThat(world.network.longestTurn).isLessThan(Duration.ofMillis(300));
+            assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT + 24_000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
     void creditsKeepUpWithABusyShardWhoseCallsTakeATenthOfASecond(int shards) throws IOException {

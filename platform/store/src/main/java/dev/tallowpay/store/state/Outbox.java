@@ -93,7 +93,8 @@ final class Outbox {
             if (stream.backlog() > 0
                     && stream.oldestAgeMillis(nowMillis) >= leastAgeMillis
                     && !links.with(destination).otherLostHistory()) {
-                List<ByteString> sends = stream.oldest(pages);
+                List<ByteString> sends = stream.oldest(
+                        pull.getPaced() ? Math.clamp(pull.getPagesOrDefault(destination, 1), 1, pages) : pages);
                 // A backup's lease would stop the first relay, whenever that is merely slow.
                 if (!pulled.getOutranked()) {
                     stream.lease(sends.size(), nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis()));

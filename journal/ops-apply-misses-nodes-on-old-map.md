@@ -4,7 +4,8 @@ Found by an independent tester. One host could not resolve a new host's name, so
 
 **Cause.** `apply` waited for new nodes only, and never asked which map the others used.
 
-**Fix.** Before it moves slots or reports success, it waits until every node that answers uses the new map and can resolve the new nodes' addresses (`Uptake`). It names those that do not.
+**Fix.** Before it moves slots or reports success, it waits until every node that answers uses the new map and can resolve every address at which a node answers (`Uptake`). It names those that do not.
+A first version asked only for the addresses that the plan had added, which a repeated `apply` no longer knows.
 
 **Test.** `UptakeTest`.
 

@@ -23,6 +23,8 @@ The find's script needed one side to go on alone, and ended with "no side served
 must be able to go on without a. The project's copy therefore requires the refusal, with no change and no advice, and then has a go on with `--without`. Its `--both` gives
 the word falsely on both sides. That first showed a silent `status`, because the nodes that had met had exited; a node now leaves the other side's map in `map/.rival`.
 
+On real processes, 106 random changes (`apply` on three or four hosts at once, and `replace`), each killed up to twice at random times and then repeated, all ended with 0 and kept every key. There was no load or cut in that run.
+
 **Cost and limits.** `apply` and `replace` no longer work where half of the seats or more are out of reach, without `--without`. A step takes three round trips and two synced files on each host.
 Nodes of 0.4.0 cannot vote. A false `--without` can still lose the writes of the side that is given up. A host whose `map/` goes back to an old copy forgets its votes; that matters
 only if it is then cut off together with hosts that never heard of the version. Considered and dropped: letting the lower seat of a pair go on alone. It would have stopped two hosts of three

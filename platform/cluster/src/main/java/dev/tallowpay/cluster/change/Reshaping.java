@@ -84,9 +84,7 @@ public final class Reshaping {
         directory.tell(nodesBefore.stream()
                 .filter(slot -> kept.stream().noneMatch(slot.posting()::isSameProcessAs))
                 .toList());
-        awaitUptake(new Uptake(
-                cluster.map().version(),
-                planned.arrivals().stream().map(Posting::address).collect(Collectors.toSet())));
+        awaitUptake();
         new Departures(cluster, progress).await();
         new Growth(
                         cluster,
@@ -98,15 +96,18 @@ public final class Reshaping {
         directory.change(this::requireSamePlan);
     }
 
-    private void awaitUptake(Uptake uptake) {
+    private void awaitUptake() {
         Consoles consoles = new Consoles(cluster);
         Patience patience = new Patience(progress);
-        List<Posting> nodes = cluster.map().inForce();
-        for (boolean told = false; !nodes.isEmpty(); told = true) {
+        List<Posting> all = cluster.map().inForce();
+        Census first = new Census(cluster, consoles, all);
+        Uptake uptake = Uptake.of(cluster.map().version(), first, all);
+        List<Posting> nodes = uptake.laggards(first, all);
+        while (!nodes.isEmpty()) {
+            directory.tell(nodes.stream().map(cluster::slot).toList());
             Census census = new Census(cluster, consoles, nodes);
             nodes = uptake.laggards(census, nodes);
-            directory.tell(nodes.stream().map(cluster::slot).toList());
-            if (told && !nodes.isEmpty()) {
+            if (!nodes.isEmpty()) {
                 patience.waitFor(
                         nodes.stream()
                                 .map(node -> uptake.describe(census, node))

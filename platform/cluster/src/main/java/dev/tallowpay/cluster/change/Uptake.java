@@ -5,14 +5,21 @@ import dev.tallowpay.node.map.Posting;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the nodes must have taken up before a change counts as made, and before slots move to groups that it has added. A
  * silent node is not waited for: it hears of the map when it returns.
  *
- * @param newAddresses those of the nodes that the change has brought
+ * @param liveAddresses those at which a node answers. A lost machine's name need not resolve
  */
-record Uptake(int version, Set<String> newAddresses) {
+record Uptake(int version, Set<String> liveAddresses) {
+    static Uptake of(int version, Census census, List<Posting> nodes) {
+        return new Uptake(
+                version,
+                nodes.stream().filter(census::answers).map(Posting::address).collect(Collectors.toSet()));
+    }
+
     List<Posting> laggards(Census census, List<Posting> nodes) {
         return nodes.stream()
                 .filter(node -> census.answers(node)
@@ -36,7 +43,7 @@ record Uptake(int version, Set<String> newAddresses) {
                 .path("unresolved")
                 .valueStream()
                 .map(JsonNode::asText)
-                .filter(newAddresses::contains)
+                .filter(liveAddresses::contains)
                 .findFirst();
     }
 }

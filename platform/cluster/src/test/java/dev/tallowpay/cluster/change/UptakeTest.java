@@ -10,12 +10,11 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UptakeTest {
     @Test
-    void nodesOnAnOlderMapOrWithoutAWayToTheNewHostsAreWaitedFor() throws IOException {
+    void nodesOnAnOlderMapOrWithoutAWayToALiveHostAreWaitedFor() throws IOException {
         Map<Posting, JsonNode> answers = new LinkedHashMap<>();
         for (String status : List.of(
                 "{'map': 5}",
@@ -28,14 +27,14 @@ class UptakeTest {
                     answers.size(),
                     Posting.Stage.LISTED,
                     "a",
-                    "a.test",
+                    status.isEmpty() ? "lost.test" : "new.test",
                     new Posting.Ports(1, 2, 0),
                     0,
                     false);
             answers.put(node, new ObjectMapper().readTree(status.replace('\'', '"')));
         }
         Census census = new Census(answers);
-        Uptake uptake = new Uptake(5, Set.of("new.test"));
+        Uptake uptake = Uptake.of(5, census, List.copyOf(answers.keySet()));
 
         assertThat(uptake.laggards(census, List.copyOf(answers.keySet())))
                 .map(node -> uptake.describe(census, node))

@@ -23,6 +23,11 @@ final class ReplaceCommand implements Runnable {
             description = "Where to rebuild it; a new host must be in topology.yaml. Default: on the host that had it.")
     private Optional<String> host = Optional.empty();
 
+    @Option(
+            names = "--accept-loss",
+            description = "Go on although another replica's disk is known to be old. Acknowledged writes may be lost.")
+    private boolean acceptLoss;
+
     @Mixin
     private GoneHosts gone = new GoneHosts();
 
@@ -33,6 +38,6 @@ final class ReplaceCommand implements Runnable {
         Cluster here = host.filter(_ -> cluster.host().isEmpty() && !cluster.anyRunning())
                 .map(cluster::asHost)
                 .orElse(cluster);
-        new Replacement(here, gone.names(), new Progress()).run(nodes, host);
+        new Replacement(here, gone.names(), acceptLoss, new Progress()).run(nodes, host);
     }
 }

@@ -33,7 +33,7 @@ final class Changes {
             throws InterruptedException {
         List<String> names = lost.stream().map(Slot::name).toList();
         return run(
-                () -> new Replacement(fleet.cluster(), Set.of(), notes).run(names, Optional.empty()),
+                () -> new Replacement(fleet.cluster(), Set.of(), false, notes).run(names, Optional.empty()),
                 lifetime,
                 "their seats are rebuilt");
     }

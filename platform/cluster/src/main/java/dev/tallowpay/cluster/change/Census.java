@@ -38,6 +38,10 @@ public final class Census {
             return new Holder(parts[0], Integer.parseInt(parts[1]));
         }
 
+        String label() {
+            return name + "@" + generation;
+        }
+
         boolean hasSeatOf(Posting replica) {
             return name.equals(replica.name());
         }
@@ -78,8 +82,15 @@ public final class Census {
         if (rivalry.isPresent() || lost.isEmpty()) {
             return rivalry;
         }
-        String replace =
-                ("Start what is missing if you can: going on without it loses writes if another replica's disk is"
+        List<String> doubts = answers.keySet().stream()
+                .filter(node -> lost.contains(node.name()))
+                .flatMap(node -> secondLoss(node).stream())
+                .distinct()
+                .toList();
+        String replace = !doubts.isEmpty()
+                ? "%s. To give those writes up, run:%n  tallowpay replace --dir %s %s --accept-loss"
+                        .formatted(String.join(". ", doubts), dir, String.join(" ", lost))
+                : ("Start what is missing if you can: going on without it loses writes if another replica's disk is"
                                 + " an old copy. If it is lost, or an earlier 'replace' did not finish, run:%n"
                                 + "  tallowpay replace --dir %s %s")
                         .formatted(dir, String.join(" ", lost));
@@ -121,6 +132,34 @@ public final class Census {
                 .flatMap(view -> view.path("members").valueStream())
                 .map(Holder::parse)
                 .toList();
+    }
+
+    /** Why the group may lose writes without this seat, if another member is known to have lost a disk too. */
+    Optional<String> secondLoss(Posting lost) {
+        List<Holder> members = members(lost.group());
+        return replicas(lost.group())
+                .filter(node -> !lost.isSameNodeAs(node) && members.contains(Holder.of(node)))
+                .filter(this::hasGoneBack)
+                .findFirst()
+                .map(node ->
+                        ("%1$s has an older disk than its group remembers, so acknowledged writes may be on %2$s alone."
+                                        + " Start %2$s, or put the newest data of %1$s back")
+                                .formatted(node.name(), lost.name()));
+    }
+
+    /** Only while it rejoins does a replica's age stand still, so that answers from different moments compare. */
+    private boolean hasGoneBack(Posting replica) {
+        long remembered = replicas(replica.group())
+                .mapToLong(peer -> facts(peer)
+                        .path("holders")
+                        .path("ages")
+                        .path(Holder.of(replica).label())
+                        .asLong())
+                .max()
+                .orElse(0);
+        return holds(replica)
+                && facts(replica).path("role").asText().equals("rejoining")
+                && facts(replica).path("holders").path("age").asLong() < remembered;
     }
 
     boolean ready(Posting node) {

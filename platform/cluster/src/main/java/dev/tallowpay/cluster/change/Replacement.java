@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +41,14 @@ public final class Replacement {
     private final Consumer<String> progress;
     private final Directory directory;
     private final Consoles consoles;
+    private final boolean acceptLoss;
 
-    /** @param gone as for {@link Directory} */
-    public Replacement(Cluster cluster, Set<String> gone, Consumer<String> progress) {
+    /**
+     * @param gone as for {@link Directory}
+     * @param acceptLoss whether to go on from survivors that are known to have lost a disk too
+     */
+    public Replacement(Cluster cluster, Set<String> gone, boolean acceptLoss, Consumer<String> progress) {
+        this.acceptLoss = acceptLoss;
         this.cluster = cluster;
         this.progress = progress;
         this.directory = new Directory(cluster, gone);
@@ -131,6 +137,7 @@ public final class Replacement {
                 for (Posting old : holders(map, named)) {
                     Survivors survivors = new Survivors(census, old);
                     survivors.obstacle().ifPresent(obstacles::add);
+                    secondLoss(old, census, InputException::new).ifPresent(obstacles::add);
                     Machine place = machine.orElse(new Machine(old.host(), old.address(), Set.of()));
                     if (!(survivors.needOnlyTheWord() && old.isOn(place))) {
                         seats.put(old, place);
@@ -153,6 +160,15 @@ public final class Replacement {
                     List.copyOf(obstacles),
                     () -> "Nothing has been changed. Start what is missing, on an empty folder if its data is lost.");
         }
+    }
+
+    /** What to wait for, if another member has lost a disk too. Throws unless there is a leader for it to catch up from. */
+    private Optional<String> secondLoss(Posting seat, Census census, Function<String, RuntimeException> refusal) {
+        Optional<String> loss = census.secondLoss(seat).filter(_ -> !acceptLoss);
+        if (loss.isPresent() && !census.hasLeader(seat.group())) {
+            throw refusal.apply(loss.get() + ". To give those writes up, add --accept-loss");
+        }
+        return loss.map(_ -> "the other replicas of store group %d to catch up".formatted(seat.group()));
     }
 
     private static List<Posting> holders(ClusterMap map, List<Posting> seats) {
@@ -218,6 +234,9 @@ public final class Replacement {
 
     /** Replicas keep this in memory only, so it is said again until it has had its effect. */
     private void declare(Posting holder, Census census) {
+        if (secondLoss(holder, census, ClusterException::new).isPresent()) {
+            return;
+        }
         String seat = Integer.toString(holder.index() % Roster.REPLICAS);
         Consoles.each(group(holder).filter(census::holds).toList(), replica -> {
             try (ConsoleClient console = consoles.connect(cluster.slot(replica), PATIENCE)) {

@@ -74,6 +74,27 @@ class SurvivorsTest {
         assertThatThrownBy(new Survivors(census, lost)::obstacle).hasMessageContaining("in the middle of a move");
     }
 
+    @Test
+    void aMemberWhoseDiskIsYoungerThanItIsRememberedIsASecondLoss() {
+        Posting lost = silent(0, 0);
+        Posting old = running(1, 0, 0, FOUNDERS);
+        Posting witness = running(2, 0, 0, FOUNDERS);
+        facts(old).put("role", "rejoining").withObject("/holders").put("age", 7);
+        facts(witness).withObject("/holders/ages").put("store-1@0", 7);
+        assertThat(census.secondLoss(lost)).isEmpty();
+
+        facts(witness).withObject("/holders/ages").put("store-1@0", 8);
+        assertThat(census.secondLoss(lost).orElseThrow()).startsWith("store-1 has an older disk");
+        assertThat(census.secondLoss(old)).isEmpty();
+
+        facts(old).put("role", "follower");
+        assertThat(census.secondLoss(lost)).isEmpty();
+    }
+
+    private ObjectNode facts(Posting replica) {
+        return (ObjectNode) census.facts(replica);
+    }
+
     private Posting silent(int index, int generation) {
         answers.put(posting(index, generation), MissingNode.getInstance());
         return posting(index, generation);

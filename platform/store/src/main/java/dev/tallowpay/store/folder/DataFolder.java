@@ -33,6 +33,11 @@ public record DataFolder(Path dir, Seat seat) {
         return dir.resolve("damaged");
     }
 
+    /** Beside the log, so that it goes back, or goes, with that. */
+    public Path ages() {
+        return log().resolve("ages");
+    }
+
     private Path permit() {
         return dir.resolve("may-begin");
     }

@@ -57,6 +57,7 @@ public final class Replica implements Role {
     private final Peers peers;
     private final DataFolder folder;
     private final Custody custody;
+    private final DiskAges ages;
     private final Scrub scrub;
     private final FileLog log;
     private final Applier applier;
@@ -103,6 +104,7 @@ public final class Replica implements Role {
                 Openings.through(lineage, Math.max(log.last().index(), state.appliedIndex())),
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
+        ages = new DiskAges(folder.ages(), raft, peers, this::post);
         metrics = new ReplicaMetrics(node.metrics());
         Writes writes = new Writes(node, raft, backlog, metrics);
         reads = new Reads(raft, backlog);
@@ -139,7 +141,9 @@ public final class Replica implements Role {
         peers.onMessage((from, message) -> handle(() -> {
             probation.hear(from, message);
             raft.receive(from, message);
-            if (raft.admitted()) {
+            if (message.hasAges()) {
+                ages.hear(message.getAges());
+            } else if (raft.admitted()) {
                 snapshots.receive(from, message);
             }
         }));
@@ -216,6 +220,7 @@ public final class Replica implements Role {
         ticked = true;
         raft.tick();
         repair.tick(loop.nanos());
+        ages.tick();
         if (++ticks % 2 == 0) {
             applier.upkeep();
             if (custody.upToDate()) {
@@ -304,7 +309,7 @@ public final class Replica implements Role {
                 applier.damaged(),
                 raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
                 problem,
-                SeatStatus.of(raft, peers));
+                SeatStatus.of(raft, peers, ages));
     }
 
     @Override
@@ -328,6 +333,7 @@ public final class Replica implements Role {
             intake.resign();
             applier.close(() -> {
                 snapshots.close();
+                ages.close();
                 closeLog();
                 loop.execute(stop.stopped());
             });

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.Raft;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What an operator sees of a replica's place in its group.
@@ -24,7 +25,7 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
 
     static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, List.of(), List.of(), Map.of());
 
-    static SeatStatus of(Raft raft, Peers peers) {
+    static SeatStatus of(Raft raft, Peers peers, DiskAges ages) {
         Hold hold = raft.membership().fences(peers.self()) ? Hold.RETIRED : raft.seated() ? Hold.HELD : Hold.JOINING;
         return new SeatStatus(
                 Holders.generation(peers.self()),
@@ -39,14 +40,21 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
                         "index",
                         raft.membership().at().index(),
                         "awaited",
-                        labels(raft.awaited(), peers)));
+                        labels(raft.awaited(), peers),
+                        "age",
+                        ages.own(),
+                        "ages",
+                        ages.known().entrySet().stream()
+                                .collect(Collectors.toMap(age -> label(age.getKey(), peers), Map.Entry::getValue))));
     }
 
-    /** Each as NAME@GENERATION. */
     private static List<String> labels(List<Integer> holders, Peers peers) {
-        return holders.stream()
-                .map(holder -> peers.names(List.of(holder)).getFirst() + "@" + Holders.generation(holder))
-                .toList();
+        return holders.stream().map(holder -> label(holder, peers)).toList();
+    }
+
+    /** NAME@GENERATION. */
+    private static String label(int holder, Peers peers) {
+        return peers.names(List.of(holder)).getFirst() + "@" + Holders.generation(holder);
     }
 
     void addTo(Map<String, Object> facts) {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,46 @@ class MembershipTest {
 
         assertThat(shard.count()).isEqualTo(writes);
         awaitSeat(replica(2), "held");
+    }
+
+    @Test
+    void anOlderCopyOfADiskShowsThroughEveryRestartUntilItHasRejoined(@TempDir Path copies) throws IOException {
+        Path folder = shard.dataDir(replica(1).self());
+        replica(1).stop();
+        Folders.copy(folder, copies.resolve("old"));
+        long copied = age(shard.restart(replica(1)));
+        eventually().until(() -> rememberedAge(replica(2), "store-1@0") > copied + 1 || wrote());
+        shard.replicas().forEach(TestReplica::stop);
+
+        shard.restart(replica(2));
+        assertThat(age(shard.restart(replica(1)))).isGreaterThanOrEqualTo(rememberedAge(replica(2), "store-1@0"));
+
+        replica(1).stop();
+        Folders.delete(folder);
+        Folders.copy(copies.resolve("old"), folder);
+        for (int start = 0; start < 3; start++) {
+            awaitWaitingFor(shard.restart(replica(1)), "store-0");
+            assertThat(age(replica(1))).isLessThan(rememberedAge(replica(2), "store-1@0"));
+        }
+
+        long remembered = rememberedAge(replica(2), "store-1@0");
+        shard.restart(replica(0));
+        eventually().until(() -> age(replica(1)) > remembered);
+    }
+
+    /** Writes once more, for a condition that waits on writes. */
+    private boolean wrote() {
+        write(1);
+        return false;
+    }
+
+    private static long age(TestReplica replica) {
+        return (Long) Objects.requireNonNull(((Map<?, ?>) replica.status("holders")).get("age"));
+    }
+
+    private static long rememberedAge(TestReplica replica, String holder) {
+        Map<?, ?> ages = (Map<?, ?>) Objects.requireNonNull(((Map<?, ?>) replica.status("holders")).get("ages"));
+        return ages.get(holder) instanceof Long age ? age : 0;
     }
 
     @Test

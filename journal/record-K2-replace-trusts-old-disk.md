@@ -1,0 +1,29 @@
+# `replace` trusted a survivor's old disk
+
+**Found by:** The membership's design named it as a limit. An independent tester showed it on real processes.
+
+**How it showed:** Two replicas acknowledged 20 checkouts while the third was down. One of the two was lost, and the other came back on an earlier copy.
+`replace` exited 0, and a paid key closed as `not_applied`.
+
+## Cause
+
+`replace` lets a group do without the lost replica's report. Logs cannot show that a survivor's disk is old: it looks like that of a replica that was behind.
+
+## Fix
+
+Each disk has an age, `DiskAges`: a count that rises when its replica has rejoined, and then every 5 s in which entries commit. The replicas remember each other's in `log/ages`.
+If a member's disk is younger than it is remembered, and has no leader to catch up from, `replace` refuses before it changes the map, and `status` names the disk. `--accept-loss` goes on.
+
+Rejected on paper: a count of starts, which an old disk overtakes by being restarted. An age stands still until its replica has rejoined. And the last index that a peer is known to have held, which does not move between a stopped replica's copy and the first write.
+
+**Test:** `MembershipTest.anOlderCopyOfADiskShowsThroughEveryRestartUntilItHasRejoined`; `SurvivorsTest.aMemberWhoseDiskIsYoungerThanItIsRememberedIsASecondLoss`.
+
+**Cost:** Up to three small synced files on each replica in 5 s, off the log's thread. One new message and file, which 0.4.0 ignores. A copy is refused even if nothing was written after it.
+
+## What no replica can know
+
+Let C go down at time t, and let B's disk be copied after that. A and B acknowledge writes; A is lost, and B returns on the copy. In another run the whole group loses power at the moment of the copy, and A is lost.
+B's and C's disks are the same in both runs, bit for bit. In the second nothing is missing, and `replace` must work. So no rule on those disks refuses only the first.
+The ages leave that case, and copies from the 5 s before t. Beyond the group, only [another group](lost-history.md) can notice it.
+
+The ages are not used when all three replicas answer, so two old disks beside a third that was behind still go unnoticed in a cluster of one group.

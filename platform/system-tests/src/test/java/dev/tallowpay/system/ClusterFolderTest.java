@@ -4,10 +4,13 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.FreePorts;
 import dev.tallowpay.cluster.NodeStatus;
+import dev.tallowpay.cluster.Planner;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +89,20 @@ class ClusterFolderTest extends CommandTest {
 
         Files.writeString(c.resolve("topology.yaml"), text);
         tallowpay("up", "--dir", c).ok();
+    }
+
+    @Test
+    void aClusterComesUpWithAGroupThatIsOnlyPlanned() throws IOException {
+        Cluster cluster = Cluster.init(dir.resolve("d"), Topology.load("tiny"));
+        Topology grown = cluster.topology().withNodes(Map.of(Tier.STORE, 6));
+        try (FreePorts ports = new FreePorts(grown)) {
+            new MapFolder(cluster.dir().resolve("map"))
+                    .offer(Planner.plan(cluster.map(), grown, ports.beside(cluster.map())));
+
+            cluster.up();
+        }
+
+        assertThat(cluster.status()).hasSize(9).allMatch(node -> node.state() == NodeStatus.State.READY);
     }
 
     @Test

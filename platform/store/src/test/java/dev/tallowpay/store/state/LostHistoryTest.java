@@ -140,6 +140,30 @@ class LostHistoryTest {
         }
     }
 
+    @Test
+    void aTargetThatGoesBackToBeforeAMoveIsFoundOut() throws IOException {
+        try (Scratch scratch = Scratch.create();
+                Replica source = new Replica(scratch.resolve("0"), 0, 1);
+                Replica target = new Replica(scratch.resolve("1"), 1, 1)) {
+            List<Replica> shards = List.of(source, target);
+            target.beginTerm();
+            target.state().checkpoint(scratch.resolve("old"));
+            Carrier carrier = new Carrier(source, target);
+            carrier.give(Stream.of(OWNERS.getFirst()));
+            carrier.finish();
+            target.decide(StoreRequest.newBuilder()
+                    .setTransaction(target.ask(pull(0)).getPulled().getTestimony())
+                    .build());
+            settle(shards);
+
+            target.state().restore(scratch.resolve("old"), () -> false);
+            target.beginTerm();
+            settle(shards);
+
+            assertThat(target.gauge("tallowpay_store_history_lost")).isEqualTo(1);
+        }
+    }
+
     private static void goesOnOnceTheLossIsAccepted(List<Replica> shards, Random random) {
         shards.forEach(shard -> shard.ask(StoreRequest.newBuilder()
                 .setAcceptLoss(AcceptLoss.getDefaultInstance())

@@ -20,4 +20,5 @@ And the old records are still needed as a veto, for an `rsync` can lay a fresh p
 
 **What remains.** If every machine that holds a group is set up from the copy that was handed out before the first start, or from a disk snapshot of that time, its files are the very ones of the true first start.
 No program that begins in the one case can refuse in the other, unless something outside tells it. Another host does, if it is running at that moment and an `up` once finished there.
-Waiting for all other hosts to speak was not tried: `run` would then hang on the order in which a supervisor starts nodes.
+So a first `up` waits for such a host, if the cluster could not serve without it anyway; that adds a node's start to the time of a first start.
+`run` and `start` do not wait, or they would hang on the order in which a supervisor starts nodes. [The case with no witness](record-K4-early-copies-on-every-host.md) stays open.

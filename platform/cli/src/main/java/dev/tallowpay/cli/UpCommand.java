@@ -2,6 +2,7 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.FoundingWitnesses;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.change.Census;
@@ -40,6 +41,7 @@ final class UpCommand implements Runnable {
         Cluster whole = dir.init(topologyName);
         Cluster cluster = host.map(whole::onHost).orElse(whole);
         new Conformity(cluster).requireSupport();
+        FoundingWitnesses.await(cluster, System.err::println);
         long began = System.nanoTime();
         long nodes = cluster.localSlots().stream().filter(slot -> !slot.spare()).count();
         System.err.println(

@@ -368,7 +368,7 @@ public final class Cluster {
     }
 
     private JvmCommand prepare(List<Slot> starting) {
-        StoreSeats.endFoundingIfWitnessed(this, starting);
+        FoundingWitnesses.hear(this, starting);
         return Launching.prepare(folder, layout, localSlots(), starting);
     }
 

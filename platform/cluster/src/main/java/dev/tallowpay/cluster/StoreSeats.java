@@ -8,19 +8,13 @@ import dev.tallowpay.store.folder.Seat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a cluster's folder remembers about its store nodes' data, away from the disks that hold it. */
 final class StoreSeats {
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
-
     private StoreSeats() {}
 
     /**
@@ -72,32 +66,6 @@ final class StoreSeats {
         Founding founding = new Founding(folder);
         if (slots.stream().anyMatch(slot -> (founding.lists(slot) || founding.unstarted()) && hasRun(folder, slot))) {
             founding.end();
-        }
-    }
-
-    /** An early copy of the folder looks new for ever, but another host that has seen the shards serve knows better. */
-    static void endFoundingIfWitnessed(Cluster cluster, List<Slot> starting) {
-        Founding founding = new Founding(new Folder(cluster.dir()));
-        List<Slot> founders = starting.stream().filter(founding::permits).toList();
-        Set<Host> own = founders.stream().map(Slot::host).collect(Collectors.toSet());
-        Collection<Slot> others = cluster.slots().stream()
-                .filter(slot -> !own.contains(slot.host()))
-                .collect(Collectors.toMap(slot -> List.of(slot.host(), slot.tier()), slot -> slot, (first, _) -> first))
-                .values();
-        if (!founders.isEmpty() && !others.isEmpty()) {
-            Consoles consoles = new Consoles(cluster);
-            if (Consoles.each(others, slot -> hasSeenShardsServe(consoles, slot))
-                    .contains(true)) {
-                founding.end();
-            }
-        }
-    }
-
-    private static boolean hasSeenShardsServe(Consoles consoles, Slot witness) {
-        try {
-            return consoles.ask(witness, PATIENCE, "membership").path("founded").asBoolean();
-        } catch (IOException silent) {
-            return false;
         }
     }
 

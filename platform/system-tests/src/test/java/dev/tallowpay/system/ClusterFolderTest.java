@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Cluster folders that are copied, edited, mixed up or left open. */
@@ -277,8 +279,14 @@ class ClusterFolderTest extends CommandTest {
         upOnHosts("app", "db");
         Cluster db = Cluster.open(dir.resolve("db"));
         db.kill(db.localSlots());
+        Cluster app = Cluster.open(dir.resolve("app"));
+        app.kill(app.localSlots());
+        Cluster image = Cluster.open(dir.resolve("image")).onHost("db");
 
-        Shell.Result up = tallowpay("up", "--dir", dir.resolve("image"), "--host", "db");
+        var late = CompletableFuture.runAsync(
+                () -> app.start(app.localSlots()), CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+        Shell.Result up = tallowpay("up", "--dir", image.dir(), "--host", "db");
+        late.join();
 
         assertThat(up.err()).contains("all three data folders of shard 0 are empty");
         assertThat(up.exitCode()).isEqualTo(1);

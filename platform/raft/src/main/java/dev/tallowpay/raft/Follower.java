@@ -37,6 +37,7 @@ final class Follower {
     }
 
     void onAppend(Append append) {
+        member.absence().note(append.getAbsentVoter(), append.getAbsentMillis());
         readRound = Math.max(readRound, append.getReadRound());
         leaderCommit = Math.max(leaderCommit, append.getCommit());
         Position previous = new Position(append.getPreviousIndex(), append.getPreviousTerm());

@@ -36,6 +36,8 @@ final class FollowerProgress {
     private long echoedRound;
 
     private long heardAt;
+    private long absentEarlierMillis;
+    private long keptUpAt;
     private boolean eligible;
     private long delayMicros;
 
@@ -45,6 +47,8 @@ final class FollowerProgress {
         log = member.log();
         next = log.last().index() + 1;
         heardAt = member.clock().millis();
+        keptUpAt = heardAt;
+        absentEarlierMillis = member.absence().millisOf(follower);
     }
 
     int follower() {
@@ -63,6 +67,16 @@ final class FollowerProgress {
         return member.clock().millis() - heardAt;
     }
 
+    /** With its silence under earlier leaders. */
+    long absentMillis() {
+        return silentMillis() + absentEarlierMillis;
+    }
+
+    /** For how long it has lacked committed entries and stored none. One with a full disk still answers. */
+    long stuckMillis() {
+        return member.clock().millis() - keptUpAt;
+    }
+
     long delayMicros() {
         return delayMicros;
     }
@@ -74,10 +88,14 @@ final class FollowerProgress {
 
     void tick() {
         heartbeatDue = true;
+        if (match >= log.commit()) {
+            keptUpAt = member.clock().millis();
+        }
     }
 
     void onReply(AppendReply reply) {
         heardAt = member.clock().millis();
+        absentEarlierMillis = 0;
         eligible = reply.getEligible();
         delayMicros = reply.getDelayMicros();
         echoedRound = Math.max(echoedRound, reply.getReadRound());
@@ -93,6 +111,9 @@ final class FollowerProgress {
 
     private void accepted(long index) {
         probing = false;
+        if (index > match) {
+            keptUpAt = member.clock().millis();
+        }
         match = Math.max(match, index);
         next = Math.max(next, match + 1);
         while (!unacknowledged.isEmpty() && unacknowledged.getFirst().lastIndex() <= match) {
@@ -161,6 +182,8 @@ final class FollowerProgress {
                 .setCommit(log.commit())
                 .setReadRound(readRound)
                 .setPipeline(pipeline)
+                .setAbsentVoter(member.absence().voter())
+                .setAbsentMillis(member.absence().millisOf(member.absence().voter()))
                 .setOldest(previous.index() == log.base().index());
         return member.send(follower, Message.newBuilder().setAppend(append));
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.AppendReply;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -14,7 +16,11 @@ final class Leader {
     /** Hearing from no other voter for this long, the leader gives up (check-quorum). */
     static final long QUORUM_TIMEOUT_MILLIS = 500;
 
+    /** The log is not kept for a follower that has stored nothing for this long, or it would fill the leader's disk too. */
+    private static final long STUCK_MILLIS = 5_000;
+
     private final RaftLog log;
+    private final Absence absence;
     private final Followers followers;
     private final LeadershipTransfer succession;
     private final Seating seating;
@@ -26,6 +32,7 @@ final class Leader {
 
     Leader(Member member, Membership electors, long nonce) {
         log = member.log();
+        absence = member.absence();
         followers = new Followers(member);
         succession = new LeadershipTransfer(member, followers);
         seating = new Seating(member, followers, succession);
@@ -72,11 +79,12 @@ final class Leader {
         return followers.voters().stream().anyMatch(feed -> feed.silentMillis() < QUORUM_TIMEOUT_MILLIS);
     }
 
-    /** The lowest match among the followers that are answering and that the log can still serve. */
+    /** The lowest match among the followers that are answering and storing, and that the log can still serve. */
     long neededAfter() {
         long index = log.commit();
         for (FollowerProgress feed : followers.all()) {
             if (feed.silentMillis() < QUORUM_TIMEOUT_MILLIS
+                    && feed.stuckMillis() < STUCK_MILLIS
                     && feed.match() >= log.base().index()) {
                 index = Math.min(index, feed.match());
             }
@@ -94,6 +102,9 @@ final class Leader {
     void tick() {
         followers.update();
         followers.all().forEach(FollowerProgress::tick);
+        FollowerProgress quietest =
+                Collections.max(followers.voters(), Comparator.comparingLong(FollowerProgress::absentMillis));
+        absence.note(quietest.follower(), quietest.absentMillis());
         succession.tick();
         seatingDue = true;
     }

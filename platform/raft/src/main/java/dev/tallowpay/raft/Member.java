@@ -8,7 +8,14 @@ import java.util.List;
  *
  * @param incarnation a random number that names this run of the process
  */
-record Member(RaftConfig config, long incarnation, RaftLog log, DeclaredLoss loss, AwakeClock clock, Host host) {
+record Member(
+        RaftConfig config,
+        long incarnation,
+        RaftLog log,
+        DeclaredLoss loss,
+        Absence absence,
+        AwakeClock clock,
+        Host host) {
     /** Sends the message under the current term. */
     boolean send(int to, Message.Builder message) {
         return host.send(to, message.setTerm(log.term()).build());

@@ -53,7 +53,13 @@ public final class Raft {
         log = new RaftLog(storage, host::nanos);
         log.adopt(applied, lineage);
         member = new Member(
-                config, random.nextLong(), log, new DeclaredLoss(config.self()), new AwakeClock(host::nanos), host);
+                config,
+                random.nextLong(),
+                log,
+                new DeclaredLoss(config.self()),
+                new Absence(),
+                new AwakeClock(host::nanos),
+                host);
         rejoin = new Rejoin(member);
         election = new Election(member, rejoin, random);
     }
@@ -76,8 +82,9 @@ public final class Raft {
     }
 
     public void receive(int from, Message message) {
+        member.absence().heard(from);
         if (message.hasInquiry()) {
-            rejoin.onInquiry(from, message.getInquiry());
+            rejoin.onInquiry(from, message.getInquiry(), leader != null);
         } else if (message.hasReport()) {
             rejoin.onReport(from, message.getTerm(), message.getReport());
         } else if (rejoin.informed() && agreeOnTerm(from, message)) {

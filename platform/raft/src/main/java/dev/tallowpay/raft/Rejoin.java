@@ -111,15 +111,20 @@ public final class Rejoin {
         }
     }
 
-    void onInquiry(int from, Inquiry inquiry) {
+    /**
+     * A leader may yet count an acknowledgement that the inquirer has forgotten, so it reports all of its log. Anybody else
+     * leaves out what is neither durable nor committed: on a full disk that would be a floor which nobody can reach.
+     */
+    void onInquiry(int from, Inquiry inquiry, boolean leads) {
         if (obstacle == Obstacle.STRANGER) {
             member.host().send(from, nothingToReport(inquiry));
             return;
         }
+        Position last = leads ? log.last() : log.at(Math.max(log.durable(), log.commit()));
         Report.Builder report = Report.newBuilder()
                 .setIncarnation(inquiry.getIncarnation())
-                .setLastIndex(log.last().index())
-                .setLastTerm(log.last().term())
+                .setLastIndex(last.index())
+                .setLastTerm(last.term())
                 .setBlank(blank())
                 .setAncestry(log.ancestry())
                 .setMembers(log.membership().toWire())

@@ -11,11 +11,18 @@ final class Seating {
     /** A learner keeps up if it has what was committed one to two of these ago. */
     private static final long LAP_MILLIS = 500;
 
+    /** A trial that takes longer is repeated, for a disk may have failed since it passed. */
+    private static final long TRIAL_MILLIS = 5_000;
+
     private final Member member;
     private final RaftLog log;
     private final Followers followers;
     private final LeadershipTransfer succession;
 
+    /** The entry that tries the disks before a vote is taken away, or 0. */
+    private long trial;
+
+    private long trialEndsAt;
     private long lapEndsAt;
     private long commitAtLap = Long.MAX_VALUE;
     private long goal = Long.MAX_VALUE;
@@ -41,7 +48,38 @@ final class Seating {
                     .anyMatch(feed -> feed.follower() == current.witness() && deservesAVote(feed));
             return Optional.of(joins ? current.withVoter(current.witness()) : current.withoutWitness());
         }
-        return (current.isPair() ? entrant() : leaver()).map(feed -> current.withWitness(feed.follower()));
+        Optional<FollowerProgress> mover = current.isPair() ? entrant() : leaver();
+        if (mover.isEmpty() || current.isPair() || now >= trialEndsAt) {
+            trial = 0;
+        }
+        if (mover.isPresent() && !current.isPair()) {
+            if (trial == 0) {
+                trial = log.last().index() + 1;
+                trialEndsAt = now + TRIAL_MILLIS;
+                return Optional.of(current);
+            }
+            if (!passedWithout(mover.get())) {
+                return Optional.empty();
+            }
+            trial = 0;
+        }
+        return mover.map(feed -> current.withWitness(feed.follower()));
+    }
+
+    /**
+     * A vote-out is in force at once, and commits only on both other disks. A replica that cannot write answers like any
+     * other, so both must first store an entry that changes nothing.
+     */
+    private boolean passedWithout(FollowerProgress leaver) {
+        return log.durable() >= trial
+                && followers.voters().stream().allMatch(partner -> partner.equals(leaver) || partner.match() >= trial);
+    }
+
+    /** Earlier leaders may only have been cut off from it, so it gets time to answer this one. */
+    private boolean gone(FollowerProgress feed) {
+        long patience = member.config().patience().toMillis();
+        return feed.absentMillis() >= patience
+                && feed.silentMillis() >= Math.min(patience, Leader.QUORUM_TIMEOUT_MILLIS);
     }
 
     /** One for the empty seat goes before one that takes over a voter's. */
@@ -55,8 +93,7 @@ final class Seating {
     /** A leader never takes its own vote away: it hands over, and its heir does. */
     private Optional<FollowerProgress> leaver() {
         Optional<FollowerProgress> leaver = followers.voters().stream()
-                .filter(feed -> superseded(feed.follower())
-                        || feed.silentMillis() >= member.config().patience().toMillis())
+                .filter(feed -> superseded(feed.follower()) || gone(feed))
                 .filter(feed -> followers.voters().stream()
                         .allMatch(partner -> partner.equals(feed) || succession.couldInherit(partner)))
                 .findFirst();

@@ -36,16 +36,30 @@ final class Judge {
     private long changes;
     private long forcedChanges;
     private boolean lookingAway;
-    private boolean watchingRejoins;
+    private boolean watchingObligations = true;
+    private final Map<Position, Set<Integer>> copies = new HashMap<>();
+    private final Set<Integer> declaredLost = new HashSet<>();
 
     /** For a group that only supplies disks, and may begin in the middle of a history. */
     void lookAway() {
         lookingAway = true;
     }
 
-    /** Finds a hasty rejoin at once, where otherwise it takes a few more faults to lose a write. */
-    void watchRejoins() {
-        watchingRejoins = true;
+    /** For tests that take a rule out, to show the damage itself. */
+    void awaitDamage() {
+        watchingObligations = false;
+    }
+
+    boolean watchesObligations() {
+        return watchingObligations && !lookingAway;
+    }
+
+    void stored(int holder, Position entry) {
+        copies.computeIfAbsent(entry, _ -> new HashSet<>()).add(holder);
+    }
+
+    void declaredLost(int holder) {
+        declaredLost.add(holder);
     }
 
     long nextCommand() {
@@ -86,9 +100,16 @@ final class Judge {
             return;
         }
         history.add(after);
+        require(
+                batch.getCommandsCount() == 0 || !lastMembers.hasWitness(),
+                "a write was made while there was a witness");
         if (batch.hasMembers()) {
             changed(batch);
         }
+        require(
+                !watchingObligations
+                        || copies.getOrDefault(after.position(), Set.of()).size() >= 2,
+                "an entry was committed before two disks had it");
         require(batch.getCommandsCount() == 0 || batch.getLogTimeMicros() >= before.timeMicros(), "log time went back");
         for (int i = 0; i < batch.getCommandsCount(); i++) {
             long command = Long.parseLong(batch.getCommands(i).toStringUtf8());
@@ -101,15 +122,28 @@ final class Judge {
 
     private void changed(Batch batch) {
         Members members = batch.getMembers();
+        Membership next = Membership.of(members);
+        boolean forced = batch.getNonce() != 0;
+        require(
+                !forced || lastMembers.voters().stream().anyMatch(declaredLost::contains),
+                "a leader chose its own members, though no voter was declared lost");
+        require(
+                !forced || !lastMembers.hasWitness() || next.votes(lastMembers.witness()),
+                "a survivor passed over the witness");
+        require(
+                forced
+                        || next.voters().equals(lastMembers.voters())
+                        || Set.copyOf(next.members()).equals(Set.copyOf(lastMembers.members())),
+                "a voter came or went without being a witness");
         for (int voter : members.getVotersList()) {
             // The survivor of a pair must go on with the witness, whoever that is.
-            boolean needed = batch.getNonce() != 0 && voter == lastMembers.witness();
+            boolean needed = forced && voter == lastMembers.witness();
             require(lastMembers.votes(voter) || needed || !lastMembers.fences(voter), "a fenced holder got a vote");
         }
-        lastMembers = Membership.of(members);
+        changes += next.members().equals(lastMembers.members()) && next.voters().equals(lastMembers.voters()) ? 0 : 1;
+        lastMembers = next;
         committedMembers.add(members);
-        changes++;
-        forcedChanges += batch.getNonce() == 0 ? 0 : 1;
+        forcedChanges += forced ? 1 : 0;
     }
 
     void believesCommitted(Members members) {
@@ -127,7 +161,7 @@ final class Judge {
     void rejoined(Storage log, int committedAtStart) {
         Position needed = history.get(committedAtStart).position();
         require(
-                !watchingRejoins || needed.index() <= log.base().index() || log.contains(needed),
+                !watchesObligations() || needed.index() <= log.base().index() || log.contains(needed),
                 "a replica rejoined without a committed entry");
     }
 

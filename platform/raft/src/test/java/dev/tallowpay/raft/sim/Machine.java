@@ -30,6 +30,10 @@ final class Machine {
     private long downUntil;
     private int starts;
     private boolean diskLost;
+    private boolean diskFull;
+    /** What {@link #mislayDisk} took out, until the replica has taken part on another. */
+    private @Nullable Image mislaid;
+
     private boolean foreign;
     private long frozenUntil;
     private long diskStalledUntil;
@@ -67,6 +71,10 @@ final class Machine {
         world.after(nanos, this::start);
     }
 
+    boolean destroyed() {
+        return downUntil == Long.MAX_VALUE;
+    }
+
     void destroy() {
         crash();
         downUntil = Long.MAX_VALUE;
@@ -85,7 +93,10 @@ final class Machine {
         if (server == null && world.nanos() >= downUntil) {
             frozenUntil = 0;
             Server[] started = new Server[1];
-            SimLog log = new SimLog(platter, done -> world.after(syncNanos(), () -> run(started[0], done)));
+            SimLog log = new SimLog(
+                    platter,
+                    entry -> group.judge().stored(self, entry),
+                    done -> world.after(syncNanos(), () -> whenThereIsRoom(started[0], done)));
             RaftConfig config = new RaftConfig(self, mayBegin, witnesses, group.patience());
             started[0] = new Server(group, this, config, self + "." + ++starts, log, savedState, savedLineage);
             server = started[0];
@@ -93,9 +104,24 @@ final class Machine {
         }
     }
 
+    private void whenThereIsRoom(Server process, Runnable synced) {
+        if (diskFull && process.equals(server)) {
+            world.after(50 * World.MILLIS, () -> whenThereIsRoom(process, synced));
+        } else {
+            run(process, synced);
+        }
+    }
+
+    /** While it is, no sync ends, and a crash keeps nothing of what waits. */
+    void setDiskFull(boolean full) {
+        diskFull = full;
+    }
+
     void crash() {
         if (server != null) {
-            server.log().crash(world);
+            if (!diskFull) {
+                server.log().crash(world);
+            }
             server = null;
         }
     }
@@ -120,6 +146,9 @@ final class Machine {
         event.run();
         process.endTurnSoon();
         diskLost &= is(Raft.State.REJOINING);
+        if (process.raft().admitted()) {
+            mislaid = null;
+        }
     }
 
     void freeze(long nanos) {
@@ -161,6 +190,27 @@ final class Machine {
     void rollBack() {
         Image backup = anyBackup();
         replaceDisk(backup.withStateOf(world.chance(0.5) ? backup : anyBackup()));
+    }
+
+    /** Loses the disk in a way that an operator can undo. */
+    void mislayDisk(Runnable lose) {
+        crash();
+        Image newest = image();
+        lose.run();
+        mislaid = newest;
+    }
+
+    boolean diskMislaid() {
+        return mislaid != null;
+    }
+
+    void putNewestBack() {
+        if (mislaid != null) {
+            replaceDisk(mislaid);
+            mislaid = null;
+            diskLost = false;
+            start();
+        }
     }
 
     private Image anyBackup() {

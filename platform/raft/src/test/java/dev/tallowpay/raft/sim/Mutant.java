@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -11,21 +12,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 
-/**
- * The core with one bug planted in a copy of its source, so that the product needs no switch for it.
- *
- * @param likelySeed found it last time. It only saves the search, and goes stale when the core or the faults change
- */
-record Mutant(String bug, long likelySeed, String className, String right, String wrong) {
+/** The core with one bug planted in a copy of its source, so that the product needs no switch for it. */
+record Mutant(String bug, String className, String right, String wrong) {
     private static final Path SOURCES = Path.of("src/main/java/dev/tallowpay/raft");
 
-    /** What the simulation finds wrong with it, within this many seeds. */
-    Optional<String> simulate(long seeds, Path scratch) throws IOException, ReflectiveOperationException {
-        String source = Files.readString(SOURCES.resolve(className + ".java"));
+    void assertFoundBy(Class<?> simulation, Path scratch) throws IOException, ReflectiveOperationException {
+        Optional<String> failure = simulate(simulation, scratch);
+        System.out.printf("%s: %s%n", bug, failure.orElse("not found"));
+        assertThat(failure).isPresent();
+    }
+
+    /** What the simulation finds wrong with it, in the seeds that the real core gets by default. */
+    private Optional<String> simulate(Class<?> simulation, Path scratch)
+            throws IOException, ReflectiveOperationException {
+        Path original = SOURCES.resolve(className + ".java");
+        String source = Files.readString(original);
         assertThat(source).as("the code that is to be broken").containsOnlyOnce(right);
-        Path file = Files.writeString(scratch.resolve(className + ".java"), source.replace(right, wrong));
+        Path file = Files.writeString(scratch.resolve(original.getFileName()), source.replace(right, wrong));
         String classPath = System.getProperty("java.class.path");
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(null, null, null, "-cp", classPath, file.toString(), "-d", scratch.toString()))
@@ -37,10 +43,23 @@ record Mutant(String bug, long likelySeed, String className, String right, Strin
             urls.add(Path.of(entry).toUri().toURL());
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            Object failure = loader.loadClass(Reseating.class.getName())
-                    .getMethod("firstFailure", long.class, long.class)
-                    .invoke(null, likelySeed, seeds);
-            return ((Optional<?>) failure).map(String::valueOf);
+            Method failureOf = loader.loadClass(simulation.getName()).getDeclaredMethod("failureOf", long.class);
+            failureOf.setAccessible(true);
+            return LongStream.range(0, Seeds.BY_DEFAULT)
+                    .parallel()
+                    .mapToObj(seed -> run(failureOf, seed))
+                    .flatMap(Optional::stream)
+                    .findAny();
+        }
+    }
+
+    private static Optional<String> run(Method failureOf, long seed) {
+        try {
+            return Optional.of(String.valueOf(failureOf.invoke(null, seed)))
+                    .filter(failure -> !failure.isEmpty())
+                    .map(failure -> "seed " + seed + ": " + failure);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -19,6 +19,7 @@ final class Nemesis {
     private final ForeignDisks foreignDisks;
     private final Operator operator;
     private long disksLost;
+    private long disksLostInReplace;
     private long disksRefused;
     /** The chance that a vote, or a new leader's first messages, set off a fault at once. */
     private double ambush;
@@ -69,7 +70,10 @@ final class Nemesis {
                 () -> operator.move(victim()),
                 () -> replace(victim()));
         changes.stream().filter(_ -> world.chance(0.7)).forEach(faults::add);
-        saboteur = new Saboteur(group, victim -> {
+        if (world.chance(0.5)) {
+            faults.add(() -> fillDisk(victim()));
+        }
+        saboteur = new Saboteur(group, this::replace, victim -> {
             if (world.chance(0.4)) {
                 replace(victim);
             } else {
@@ -77,6 +81,11 @@ final class Nemesis {
             }
         });
         return operator;
+    }
+
+    private void fillDisk(Machine victim) {
+        victim.setDiskFull(true);
+        world.after(world.between(100, 10_000), () -> victim.setDiskFull(false));
     }
 
     private void replace(Machine victim) {
@@ -120,6 +129,10 @@ final class Nemesis {
 
     long disksLost() {
         return disksLost;
+    }
+
+    long disksLostInReplace() {
+        return disksLostInReplace;
     }
 
     long disksRefused() {
@@ -181,7 +194,8 @@ final class Nemesis {
 
     private boolean mayLoseTheDiskOf(Machine victim) {
         return !operator.replacing()
-                && group.machines().stream().allMatch(other -> other.equals(victim) || other.diskSound());
+                && group.machines().stream()
+                        .allMatch(other -> !other.diskMislaid() && (other.equals(victim) || other.diskSound()));
     }
 
     private void mountForeignDisk() {
@@ -209,14 +223,17 @@ final class Nemesis {
     }
 
     private void loseDisk(Machine victim, boolean wipe) {
+        Runnable lose = wipe ? victim::wipe : victim::rollBack;
         if (mayLoseTheDiskOf(victim)) {
             disksLost++;
-            if (wipe) {
-                victim.wipe();
-            } else {
-                victim.rollBack();
-            }
+            lose.run();
             restartLater(victim);
+        } else if (operator.replacingADeadOne() && group.machines().stream().allMatch(Machine::diskSound)) {
+            // The group may have to wait for this disk, but must not go on wrongly without it.
+            disksLostInReplace++;
+            victim.mislayDisk(lose);
+            restartLater(victim);
+            world.after(world.between(500, 5_000), victim::putNewestBack);
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.RaftConfig;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Moves and replaces replicas as the commands do, knowing only what a replica's status tells. */
 final class Operator {
@@ -15,7 +16,7 @@ final class Operator {
     private final World world;
     private final Set<Integer> busySeats = new HashSet<>();
 
-    private boolean replacing;
+    private @Nullable Machine declaredLost;
     private long moves;
     private long replacements;
 
@@ -26,7 +27,12 @@ final class Operator {
 
     /** A replica that has been declared lost counts as the one lost disk until its successor is seated. */
     boolean replacing() {
-        return replacing;
+        return declaredLost != null;
+    }
+
+    /** Whether a replica is being replaced that can no longer answer anybody. */
+    boolean replacingADeadOne() {
+        return declaredLost != null && declaredLost.destroyed();
     }
 
     boolean idle() {
@@ -53,21 +59,23 @@ final class Operator {
         }
     }
 
-    /** The operator may be wrong: the replica may be running, and go on doing so. */
+    /** The operator may be wrong: the replica may be running, and go on doing so. As in the command, nobody is told while
+     * another disk is known to be lost. */
     void replace(Machine lost) {
         if (busySeats.add(Holders.seat(lost.self()))) {
-            replacing = true;
+            declaredLost = lost;
+            group.judge().declaredLost(lost.self());
             Machine successor = succeed(lost);
             dismiss(lost, world.chance(0.5));
             Runnable tell = () -> group.machines().stream()
-                    .filter(_ -> world.chance(0.7))
-                    .forEach(machine -> machine.deliver(server -> server.raft().replaceBy(successor.self())));
+                    .filter(_ -> world.chance(0.7) && group.machines().stream().noneMatch(Machine::diskMislaid))
+                    .forEach(machine -> machine.deliver(server -> server.replaceBy(successor.self())));
             untilSeated(
                     successor,
                     tell,
                     () -> world.after(NEWS_MILLIS * World.MILLIS, () -> {
                         replacements++;
-                        replacing = false;
+                        declaredLost = null;
                         busySeats.remove(Holders.seat(lost.self()));
                     }));
         }

@@ -2,8 +2,6 @@ package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.Witnesses;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.stream.LongStream;
 
 /** One seed of the simulation in which the members change. Its group has so little patience that most faults vote somebody out. */
 public record Reseating(
@@ -15,11 +13,11 @@ public record Reseating(
         long replacements,
         long forced,
         long disksLost,
+        long disksLostInReplace,
         long disksRefused) {
     static Reseating run(long seed) {
         Duration patience = Duration.ofMillis(200 + 300 * (seed % 5));
         Group group = new Group(seed, seed % 2 == 0 ? 0 : 0.3, _ -> Witnesses.ALL, patience);
-        group.judge().watchRejoins();
         Nemesis nemesis = new Nemesis(group, seed % 3 == 0);
         Operator operator = nemesis.changeMembers();
         String failure = "";
@@ -44,19 +42,12 @@ public record Reseating(
                 operator.replacements(),
                 judge.forcedChanges(),
                 nemesis.disksLost(),
+                nemesis.disksLostInReplace(),
                 nemesis.disksRefused());
     }
 
     /** For {@link Mutant}, which calls it in another class loader. */
-    public static Optional<String> firstFailure(long likelySeed, long seeds) {
-        return firstFailure(LongStream.of(likelySeed))
-                .or(() -> firstFailure(LongStream.range(0, seeds).parallel()));
-    }
-
-    private static Optional<String> firstFailure(LongStream seeds) {
-        return seeds.mapToObj(Reseating::run)
-                .filter(run -> !run.failure.isEmpty())
-                .map(run -> "seed " + run.seed + ": " + run.failure)
-                .findAny();
+    static String failureOf(long seed) {
+        return run(seed).failure;
     }
 }

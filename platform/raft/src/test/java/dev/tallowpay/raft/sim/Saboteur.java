@@ -10,19 +10,22 @@ import java.util.function.Consumer;
  * Aims at changes of membership, each of which takes one round trip. As one leaves the leader, it cuts a voter off, so
  * that the replicas disagree on who they are. Once the rest have gone on, one of them loses its disk or is declared lost,
  * and another is cut off in turn. Or it cuts everybody's power, so that each keeps another part of the change.
+ * Or the leader is declared lost while there is a witness.
  */
 final class Saboteur {
     private final Group group;
     private final World world;
+    private final Consumer<Machine> replace;
     private final Consumer<Machine> lose;
 
     private double zeal;
     private long lastChange;
     private boolean busy;
 
-    /** {@code lose} does nothing if the group could not bear it. */
-    Saboteur(Group group, Consumer<Machine> lose) {
+    /** {@code replace} and {@code lose} do nothing if the group could not bear it. */
+    Saboteur(Group group, Consumer<Machine> replace, Consumer<Machine> lose) {
         this.group = group;
+        this.replace = replace;
         this.lose = lose;
         world = group.world();
         zeal = world.random().nextDouble(0.7);
@@ -43,6 +46,8 @@ final class Saboteur {
                         strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
                     } else if (world.chance(zeal / 2)) {
                         world.after(world.between(0.3, 1), this::cutThePower);
+                    } else if (change.hasWitness() && world.chance(zeal / 2)) {
+                        world.after(world.between(0.1, 1), () -> replaceIfListed(group.machine(letter.from())));
                     }
                 }
             }
@@ -55,6 +60,12 @@ final class Saboteur {
             world.after(
                     world.between(0.1, 10),
                     () -> leader.deliver(server -> server.application().write(1_000 * World.MILLIS, () -> {})));
+        }
+    }
+
+    private void replaceIfListed(Machine leader) {
+        if (zeal > 0 && group.machines().contains(leader)) {
+            replace.accept(leader);
         }
     }
 

@@ -20,6 +20,7 @@ final class Server implements Host {
     private final SimLog log;
     private final Raft raft;
     private final Application application;
+    private final Obligations obligations;
 
     private final int committedAtStart;
     private final double clockRate;
@@ -40,6 +41,7 @@ final class Server implements Host {
         clockOffset = world.random().nextLong();
         raft = new Raft(
                 config, log, state.position(), lineage, this, world.random().split());
+        obligations = new Obligations(self, raft, log, log.platter());
         application = new Application(group.judge(), raft, log, this::nanos, state);
     }
 
@@ -97,7 +99,10 @@ final class Server implements Host {
     }
 
     private void endTurn() {
+        long commit = raft.commitIndex();
         raft.flush();
+        obligations.flushed(commit);
+        check();
         Judge.require(
                 machine.foreign() || !raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),
                 "a replica refused its own disk");
@@ -109,9 +114,21 @@ final class Server implements Host {
             rejoined = true;
             group.judge().rejoined(log, committedAtStart);
         }
-        if (rejoined) {
+        if (!machine.foreign()) {
             group.judge().believesCommitted(raft.lineage().getMembers());
         }
+    }
+
+    private void check() {
+        if (group.judge().watchesObligations()) {
+            obligations.check();
+        }
+    }
+
+    void replaceBy(int successor) {
+        obligations.toldOfALoss();
+        raft.replaceBy(successor);
+        check();
     }
 
     /** A pause inside one step, as this process's clock sees it. */
@@ -126,12 +143,15 @@ final class Server implements Host {
 
     @Override
     public boolean send(int to, Message message) {
+        obligations.sends(to, message);
         return peers().contains(to) && group.send(new Group.Letter(self, to, message));
     }
 
     void receive(int from, Message message) {
         if (peers().contains(from)) {
+            obligations.receives(from, message);
             raft.receive(from, message);
+            check();
         }
     }
 

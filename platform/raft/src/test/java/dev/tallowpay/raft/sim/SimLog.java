@@ -11,12 +11,18 @@ import java.util.function.Consumer;
 final class SimLog extends MemoryLog {
     private final MemoryLog platter;
     private final Consumer<Runnable> afterDiskDelay;
+    private final Consumer<Position> stored;
     private final List<Consumer<MemoryLog>> unsynced = new ArrayList<>();
 
-    SimLog(MemoryLog platter, Consumer<Runnable> afterDiskDelay) {
+    SimLog(MemoryLog platter, Consumer<Position> stored, Consumer<Runnable> afterDiskDelay) {
         super(platter);
         this.platter = platter;
+        this.stored = stored;
         this.afterDiskDelay = afterDiskDelay;
+    }
+
+    MemoryLog platter() {
+        return platter;
     }
 
     @Override
@@ -28,7 +34,10 @@ final class SimLog extends MemoryLog {
     @Override
     public void append(Entry entry) {
         super.append(entry);
-        unsynced.add(log -> log.append(entry));
+        unsynced.add(log -> {
+            log.append(entry);
+            stored.accept(log.last());
+        });
     }
 
     @Override

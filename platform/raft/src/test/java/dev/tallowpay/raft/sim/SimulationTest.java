@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.raft.Witnesses;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The shipped core under random faults. Choose the seeds with {@code -Dsim.first=N -Dsim.seeds=COUNT}. */
+/** The shipped core under random faults. */
 class SimulationTest {
-    private static final long FIRST_SEED = Long.getLong("sim.first", 0);
-    private static final long SEEDS = Long.getLong("sim.seeds", 1_000);
 
     record Run(
             long seed,
@@ -33,7 +35,7 @@ class SimulationTest {
 
     @Test
     void noFaultLosesAWriteOrStalesAReadAndTheGroupAlwaysRecovers() {
-        List<Run> runs = runAll(FIRST_SEED, SEEDS, self -> Witnesses.ALL);
+        List<Run> runs = runAll(Seeds.FIRST, Seeds.COUNT, self -> Witnesses.ALL);
 
         assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
                 .as("replay one with -Dsim.seeds=1 -Dsim.first=SEED")
@@ -71,7 +73,7 @@ class SimulationTest {
 
     @Test
     void aForeignDiskIsRefusedAndLosesNothing() {
-        List<Run> runs = runWithForeignDisks(FIRST_SEED, SEEDS / 2, _ -> {});
+        List<Run> runs = runWithForeignDisks(Seeds.FIRST, Seeds.COUNT / 2, _ -> {});
 
         assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
                 .isEmpty();
@@ -81,7 +83,10 @@ class SimulationTest {
 
     @Test
     void withoutTheCheckOfIdentityAForeignDiskLosesAnAcknowledgedWrite() {
-        List<Run> runs = runWithForeignDisks(0, 300, Group::hideAncestry);
+        List<Run> runs = runWithForeignDisks(0, 300, group -> {
+            group.hideAncestry();
+            group.judge().awaitDamage();
+        });
 
         long lost = runs.stream().filter(Run::lostAWrite).count();
         long failed = runs.stream().filter(run -> !run.failure().isEmpty()).count();
@@ -101,13 +106,68 @@ class SimulationTest {
                 .toList();
     }
 
+    @ParameterizedTest
+    @MethodSource("bugs")
+    void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
+        mutant.assertFoundBy(SimulationTest.class, scratch);
+    }
+
+    static List<Mutant> bugs() {
+        return List.of(
+                new Mutant(
+                        "vote not spent",
+                        "Rejoin",
+                        "Ballot.SPENT",
+                        "highestTerm == log.term() ? log.ballot().votedFor() : Ballot.NOBODY"),
+                new Mutant("term not adopted", "Rejoin", "Math.max(reported, ", "Math.max(0, "),
+                new Mutant("votes below the floor", "Rejoin", " && candidate.covers(floor)", ""),
+                new Mutant("stands below the floor", "Election", "rejoin.caughtUp() &&", "rejoin.informed() &&"),
+                new Mutant("caught up before the term is synced", "Rejoin", "log.durableTerm() >= highestTerm && ", ""),
+                new Mutant("old reports count", "Rejoin", "report.getIncarnation() == member.incarnation() && ", ""),
+                new Mutant("never asks again", "Rejoin", "!led && !caughtUp()", "!informed"),
+                new Mutant("old votes count", "Election", "vote.getIncarnation() != member.incarnation()", "false"),
+                new Mutant("votes twice", "Election", "votedFor == Ballot.NOBODY || votedFor == from", "true"),
+                new Mutant("follower acks before sync", "Follower", "Math.min(verified, log.durable())", "verified"),
+                new Mutant(
+                        "leader counts itself before sync",
+                        "Leader",
+                        "Math.clamp(log.durable(),",
+                        "Math.clamp(log.last().index(),"),
+                new Mutant("commits earlier terms by count", "Leader", "onQuorum >= openingIndex", "true"),
+                new Mutant("match never goes back", "FollowerProgress", "match = 0;", ""),
+                new Mutant(
+                        "reads unconfirmed",
+                        "Leader",
+                        "Math.max(voters.getFirst().echoedRound(), voters.getLast().echoedRound())",
+                        "readRound"),
+                new Mutant(
+                        "no fence",
+                        "fence/Fence",
+                        "batch.getLogTimeMicros() < batch.getDeadlineMicros(command)",
+                        "true"),
+                new Mutant(
+                        "a leader reports only what is durable", "Rejoin", "leads ? log.last()", "false ? log.last()"),
+                new Mutant(
+                        "a report leaves out what is committed",
+                        "Rejoin",
+                        "Math.max(log.durable(), log.commit())",
+                        "Math.max(log.durable(), log.base().index())"));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7, self -> Witnesses.ALL)).isEqualTo(run(7, self -> Witnesses.ALL));
     }
 
     private static long lostWrites(String variant, IntFunction<Witnesses> witnesses) {
-        List<Run> runs = runAll(0, 1_000, witnesses);
+        List<Run> runs = LongStream.range(0, 1_000)
+                .parallel()
+                .mapToObj(seed -> {
+                    Group group = group(seed, witnesses);
+                    group.judge().awaitDamage();
+                    return run(seed, group, new Nemesis(group, false));
+                })
+                .toList();
         long lost = runs.stream().filter(Run::lostAWrite).count();
         System.out.printf("%s: %d of %d seeds lose an acknowledged write%n", variant, lost, runs.size());
         return lost;
@@ -117,11 +177,16 @@ class SimulationTest {
         return runs.stream().mapToLong(count).sum();
     }
 
-    static List<Run> runAll(long first, long seeds, IntFunction<Witnesses> witnesses) {
+    private static List<Run> runAll(long first, long seeds, IntFunction<Witnesses> witnesses) {
         return LongStream.range(first, first + seeds)
                 .parallel()
                 .mapToObj(seed -> run(seed, witnesses))
                 .toList();
+    }
+
+    /** For {@link Mutant}, which calls it in another class loader. */
+    static String failureOf(long seed) {
+        return run(seed, self -> Witnesses.ALL).failure();
     }
 
     private static Run run(long seed, IntFunction<Witnesses> witnesses) {

@@ -236,8 +236,14 @@ public final class Replica implements Role {
             raft.requestSync();
         }
         long own = Math.min(Math.min(applier.progress().durableIndex(), snapshots.keptAfter()), delivery.delivered());
-        log.compact(Math.min(own, Math.min(raft.neededAfter(), snapshots.neededAfter())), KEEP_SEGMENTS);
+        // A peer can start again from a snapshot, but not if this disk fills up for its sake.
+        long spare = diskFailing() ? own : Math.min(own, Math.min(raft.neededAfter(), snapshots.neededAfter()));
+        log.compact(spare, KEEP_SEGMENTS);
         log.compact(own, MAX_SEGMENTS);
+    }
+
+    private boolean diskFailing() {
+        return log.failing() || !(applier.progress().hasRoom() || applier.damaged());
     }
 
     private void noteProblem() {
@@ -304,7 +310,7 @@ public final class Replica implements Role {
                 Math.max(0, raft.groupCommitIndex() - applied),
                 backlog.requests(),
                 log.bytes(),
-                log.failing() || !(progress.hasRoom() || applier.damaged()),
+                diskFailing(),
                 snapshots.fetching(),
                 applier.damaged(),
                 raft.obstacle().equals(Optional.of(Obstacle.STRANGER)),

@@ -6,6 +6,7 @@ import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class Incoming extends Connection {
     private final Listener listener;
     private Frame.@Nullable Hello hello;
     private long heardAt;
+    private long pings;
+    private long lastPingAt;
+    private long previousPingAt;
 
     Incoming(TurnLoop loop, Channel channel, RpcSettings settings, Handshake handshake, Listener listener) {
         super(loop, channel);
@@ -32,19 +36,35 @@ final class Incoming extends Connection {
         return heardAt;
     }
 
+    boolean pingedTwiceAfter(long time) {
+        return pings >= 2 && previousPingAt - time > 0;
+    }
+
+    /** Empty unless the peer is a node, and has proved it. */
+    Optional<Tier> tier() {
+        return hello != null && trusted() && !fromOperator() ? Optional.of(hello.tier()) : Optional.empty();
+    }
+
     @Override
     void received(Frame frame) {
         heardAt = loop.roughClock().nanos();
         switch (frame) {
             case Frame.Request request when trusted() -> onRequest(request, heardAt);
             case Frame.Message message when trusted() && hello != null -> listener.deliver(hello, message.body());
-            case Frame.Ping ping when trusted() -> send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing()));
+            case Frame.Ping ping when trusted() -> onPing(ping);
             case Frame.Hello first when hello == null -> challenge(first);
             case Frame.Proof proof when hello != null -> admit(proof);
             case Frame.Command command when trusted() && fromOperator() -> obey(command);
             case Frame.AboutMap news when trusted() -> listener.maps().received(this, news);
             default -> reject("unexpected frame");
         }
+    }
+
+    private void onPing(Frame.Ping ping) {
+        pings++;
+        previousPingAt = lastPingAt;
+        lastPingAt = heardAt;
+        send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing()));
     }
 
     private void challenge(Frame.Hello first) {

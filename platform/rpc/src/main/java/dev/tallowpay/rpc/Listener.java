@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Accepts peers' connections, and holds what they all deliver to. */
 final class Listener {
@@ -19,6 +21,8 @@ final class Listener {
 
     /** Peers ping several times in this span, so one that is quiet this long is gone, or was never a peer. */
     private static final long ABANDONED_NANOS = Duration.ofSeconds(45).toNanos();
+
+    private static final long LATELY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final TurnLoop loop;
     private final RpcSettings settings;
@@ -98,6 +102,20 @@ final class Listener {
 
     MapExchange maps() {
         return maps;
+    }
+
+    Callers callers() {
+        long since = loop.nanos() - LATELY_NANOS;
+        return new Callers(
+                tiersOf(connection -> connection.heardAt() - since > 0),
+                tiersOf(connection -> connection.pingedTwiceAfter(since)));
+    }
+
+    private Set<Tier> tiersOf(Predicate<Incoming> which) {
+        return connections.stream()
+                .filter(which)
+                .flatMap(connection -> connection.tier().stream())
+                .collect(Collectors.toSet());
     }
 
     Standing standing() {

@@ -27,6 +27,11 @@ public interface Node {
     /** Tells callers at once. A node starts as {@link Standing#STANDBY}. */
     void advertise(Standing standing);
 
+    /** Looks at every connection, so ask seldom. */
+    default Callers callers() {
+        return Callers.NONE;
+    }
+
     Messenger messenger();
 
     WorkObserver observer();

@@ -152,6 +152,11 @@ public final class RpcNode implements Node, AutoCloseable {
     }
 
     @Override
+    public Callers callers() {
+        return listener.callers();
+    }
+
+    @Override
     public Messenger messenger() {
         return messenger;
     }

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that owns the state machine. It does what it is given in order; any thread may give it work. A state
@@ -75,6 +76,7 @@ final class Applier implements CheckpointSource {
 
     private volatile Progress progress;
     private volatile Map<String, Object> status = Map.of();
+    private volatile @Nullable Thread worker;
     private volatile boolean closing;
     private volatile boolean damaged;
     /** What is in memory must not be used or made durable. */
@@ -114,6 +116,7 @@ final class Applier implements CheckpointSource {
             long logTimeMillis,
             BiConsumer<List<Reply>, OptionalLong> done) {
         execute(() -> {
+            worker = Thread.currentThread();
             List<Reply> replies = new ArrayList<>();
             unlessTorn(() -> {
                 for (Committed committed : entries) {
@@ -130,6 +133,7 @@ final class Applier implements CheckpointSource {
                 }
                 progress = progressOf(state, progress.hasRoom() && (whole || state.hasRoom()));
             });
+            worker = null;
             int writes = 0;
             for (Committed committed : entries) {
                 writes += committed.requests().size();
@@ -153,6 +157,12 @@ final class Applier implements CheckpointSource {
             }
             tear(e);
         }
+    }
+
+    /** The thread, while it applies entries or answers reads. */
+    @Nullable
+    Thread worker() {
+        return worker;
     }
 
     boolean damaged() {

@@ -119,8 +119,7 @@ final class DiskAges implements AutoCloseable {
     }
 
     private void tell() {
-        Message message = Message.newBuilder().setAges(toWire(known)).build();
-        peers.others().forEach(peer -> peers.send(peer, message));
+        peers.sendToAll(Message.newBuilder().setAges(toWire(known)).build());
     }
 
     private static Ages toWire(Map<Integer, Long> ages) {

@@ -96,6 +96,10 @@ final class Peers {
                                         .toByteArray());
     }
 
+    void sendToAll(Message message) {
+        others.keySet().forEach(peer -> send(peer, message));
+    }
+
     void onMessage(BiConsumer<Integer, Message> receiver) {
         node.messenger().onMessage((peer, bytes) -> {
             if (peer.tier() != Tier.STORE || peer.index() / Roster.REPLICAS != shard()) {

@@ -58,6 +58,8 @@ public final class Replica implements Role {
     private final DataFolder folder;
     private final Custody custody;
     private final DiskAges ages;
+    private final Reachability reachability;
+    private final DiskWait diskWait = new DiskWait();
     private final Scrub scrub;
     private final FileLog log;
     private final Applier applier;
@@ -89,6 +91,7 @@ public final class Replica implements Role {
         this.node = node;
         loop = node.loop();
         peers = new Peers(node, folder.seat());
+        reachability = new Reachability(node, peers);
         this.folder = folder;
         custody = new Custody(folder);
         log = FileLog.open(folder.log(), state.appliedIndex(), segmentBytes, settings.disk(), this::post);
@@ -143,6 +146,8 @@ public final class Replica implements Role {
             raft.receive(from, message);
             if (message.hasAges()) {
                 ages.hear(message.getAges());
+            } else if (message.hasSought()) {
+                reachability.hear(message.getSought());
             } else if (raft.admitted()) {
                 snapshots.receive(from, message);
             }
@@ -221,6 +226,8 @@ public final class Replica implements Role {
         raft.tick();
         repair.tick(loop.nanos());
         ages.tick();
+        reachability.tick();
+        diskWait.tick(intake.open() ? applier.worker() : null);
         if (++ticks % 2 == 0) {
             applier.upkeep();
             if (custody.upToDate()) {
@@ -357,6 +364,9 @@ public final class Replica implements Role {
     private final class RaftHost implements Host {
         private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
+        /** Enough to hand over, and little enough to take over from a leader without room. */
+        private static final long SLOW_READS_NANOS = WITHOUT_ROOM_NANOS / 5;
+
         /** So much worse that the leadership goes to a replica that is only damaged. */
         private static final long TORN_NANOS = 5 * WITHOUT_ROOM_NANOS;
 
@@ -394,10 +404,11 @@ public final class Replica implements Role {
             if (applier.torn()) {
                 return TORN_NANOS;
             }
-            if (applier.damaged() || !applier.progress().hasRoom()) {
+            if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOff()) {
                 return WITHOUT_ROOM_NANOS;
             }
-            return Math.max(ticker.starvationNanos(), intake.open() ? 0 : delivery.lagNanos());
+            long lag = Math.max(diskWait.lately() ? SLOW_READS_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
+            return Math.max(ticker.starvationNanos(), lag);
         }
     }
 }

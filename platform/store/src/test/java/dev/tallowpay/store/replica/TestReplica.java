@@ -6,6 +6,7 @@ import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Callers;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -53,6 +54,7 @@ final class TestReplica implements Node {
 
     volatile boolean isolated;
     volatile boolean diskFull;
+    volatile Callers callers = Callers.NONE;
     volatile WorkObserver observer = WorkObserver.NONE;
 
     /** Runs on the apply thread before each call of the state machine, and may hold it up or fail it. */
@@ -178,6 +180,11 @@ final class TestReplica implements Node {
                 });
             }
         };
+    }
+
+    @Override
+    public Callers callers() {
+        return callers;
     }
 
     @Override

@@ -1,0 +1,72 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.AMPLE;
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.rpc.Callers;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leaders that replicate well, and are of no use to their callers. */
+@Timeout(180)
+class HandoverTest {
+    private final TestShard shard;
+    private final TestReplica leader;
+
+    HandoverTest(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder);
+        shard.ask(increment("first"));
+        leader = shard.leader();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void aLeaderThatOneTierCannotReachHandsOver() {
+        leader.callers = new Callers(Set.of(Tier.PRICING), Set.of());
+        shard.others(leader)
+                .forEach(follower -> follower.callers = new Callers(Set.of(Tier.LEDGER), Set.of(Tier.LEDGER)));
+
+        awaitHeir();
+        assertThat(shard.count()).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderWhoseReadsWaitForTheDiskHandsOver() {
+        CompletableFuture<Boolean> disk = new CompletableFuture<>();
+        leader.beforeState = method -> {
+            if (method.equals("read")) {
+                disk.join();
+            }
+        };
+        CompletableFuture<Reply> read = leader.call(TestShard.READ, AMPLE);
+        try {
+            awaitHeir();
+            assertThat(shard.count()).isEqualTo(1);
+        } finally {
+            disk.complete(true);
+        }
+        read.join();
+    }
+
+    /** Sooner than the leadership would go back to the preferred replica. */
+    private void awaitHeir() {
+        eventually()
+                .atMost(Duration.ofSeconds(25))
+                .until(() -> shard.others(leader).stream().anyMatch(TestReplica::serving));
+    }
+}

@@ -26,6 +26,9 @@ final class FollowerProgress {
 
     private long next;
     private long match;
+    /** Outlives a rejection, unlike the match. A follower without room rejects all the time. */
+    private long lastAccepted;
+
     private int unacknowledgedBytes;
     private boolean probing;
     /** Counts the times that the stream was restarted. */
@@ -111,9 +114,10 @@ final class FollowerProgress {
 
     private void accepted(long index) {
         probing = false;
-        if (index > match) {
+        if (index > lastAccepted) {
             keptUpAt = member.clock().millis();
         }
+        lastAccepted = index;
         match = Math.max(match, index);
         next = Math.max(next, match + 1);
         while (!unacknowledged.isEmpty() && unacknowledged.getFirst().lastIndex() <= match) {

@@ -46,7 +46,7 @@ class MembershipSimulationTest {
     @ParameterizedTest
     @MethodSource("bugs")
     void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
-        mutant.assertFoundBy(Reseating.class, scratch);
+        Seeds.mustFind(mutant, Reseating.class, scratch);
     }
 
     static List<Mutant> bugs() {

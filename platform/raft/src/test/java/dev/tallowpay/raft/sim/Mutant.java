@@ -15,20 +15,24 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 
-/** The core with one bug planted in a copy of its source, so that the product needs no switch for it. */
-record Mutant(String bug, String className, String right, String wrong) {
-    private static final Path SOURCES = Path.of("src/main/java/dev/tallowpay/raft");
-
-    void assertFoundBy(Class<?> simulation, Path scratch) throws IOException, ReflectiveOperationException {
-        Optional<String> failure = simulate(simulation, scratch);
+/** A module with one bug planted in a copy of its source, so that the product needs no switch for it. */
+public record Mutant(String bug, String className, String right, String wrong) {
+    /**
+     * Requires that one of the seeds fails.
+     *
+     * @param simulation has a static {@code failureOf(long seed)}, which returns an empty string if all went well
+     * @param sources the folder of the class that is to be broken
+     */
+    public void assertFoundBy(Class<?> simulation, LongStream seeds, Path sources, Path scratch)
+            throws IOException, ReflectiveOperationException {
+        Optional<String> failure = simulate(simulation, seeds, sources, scratch);
         System.out.printf("%s: %s%n", bug, failure.orElse("not found"));
         assertThat(failure).isPresent();
     }
 
-    /** What the simulation finds wrong with it, in the seeds that the real core gets by default. */
-    private Optional<String> simulate(Class<?> simulation, Path scratch)
+    private Optional<String> simulate(Class<?> simulation, LongStream seeds, Path sources, Path scratch)
             throws IOException, ReflectiveOperationException {
-        Path original = SOURCES.resolve(className + ".java");
+        Path original = sources.resolve(className + ".java");
         String source = Files.readString(original);
         assertThat(source).as("the code that is to be broken").containsOnlyOnce(right);
         Path file = Files.writeString(scratch.resolve(original.getFileName()), source.replace(right, wrong));
@@ -45,8 +49,7 @@ record Mutant(String bug, String className, String right, String wrong) {
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             Method failureOf = loader.loadClass(simulation.getName()).getDeclaredMethod("failureOf", long.class);
             failureOf.setAccessible(true);
-            return LongStream.range(0, Seeds.BY_DEFAULT)
-                    .parallel()
+            return seeds.parallel()
                     .mapToObj(seed -> run(failureOf, seed))
                     .flatMap(Optional::stream)
                     .findAny();

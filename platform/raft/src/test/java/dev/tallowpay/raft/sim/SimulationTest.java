@@ -109,7 +109,7 @@ class SimulationTest {
     @ParameterizedTest
     @MethodSource("bugs")
     void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
-        mutant.assertFoundBy(SimulationTest.class, scratch);
+        Seeds.mustFind(mutant, SimulationTest.class, scratch);
     }
 
     static List<Mutant> bugs() {

@@ -19,8 +19,12 @@ import dev.tallowpay.store.api.StoreResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -35,6 +39,9 @@ final class MoveSimulation implements AutoCloseable {
     private static final int SHARDS = 4;
     private static final int STEPS = 2500;
 
+    /** The source opens a copy, the target takes that, and the source hears of it. */
+    private static final int HOPS_TO_THAW = 3;
+
     private record Message(int to, StoreRequest request) {}
 
     private final Scratch scratch = Scratch.create();
@@ -48,6 +55,10 @@ final class MoveSimulation implements AutoCloseable {
     /** Failures are aimed at the moments when most is at stake. */
     private @Nullable Shipment justShipped;
 
+    /** Every shipment that was made, by its copy and in order. */
+    private final Map<Long, Set<Message>> copies = new HashMap<>();
+
+    private int grantsToBreak;
     private int grants;
     private boolean quiet;
 
@@ -62,34 +73,49 @@ final class MoveSimulation implements AutoCloseable {
         }
     }
 
+    /** Goes on until the next so many grants have each been {@linkplain #breakCopy broken}. */
+    void runBreakingCopies(int count) throws IOException {
+        grantsToBreak = count;
+        for (int step = 0; grantsToBreak > 0; step++) {
+            assertThat(step).as("steps without enough grants").isLessThan(10 * STEPS);
+            step(200);
+        }
+        finish();
+    }
+
     /** Returns how many grants were carried. */
     int run() throws IOException {
         int calm = random.nextInt(100, 400);
         for (int step = 0; step < STEPS; step++) {
-            int shard = random.nextInt(SHARDS);
-            if (random.nextInt(calm) == 0) {
-                groups.get(shard).fail();
-            } else if (justShipped != null && random.nextInt(8) == 0) {
-                groups.get(random.nextInt(4) == 0 ? justShipped.getTarget() : justShipped.getSource())
-                        .fail();
-                justShipped = null;
-            } else if (random.nextInt(100) == 0) {
-                beginAMove(shard);
-            } else if (random.nextInt(cut.isEmpty() ? 600 : 3) == 0) {
-                takeCutFurther();
-            } else if (random.nextInt(12) == 0) {
-                startRelay(shard);
-            } else if (random.nextInt(25) == 0 && !stragglers.isEmpty()) {
-                carry(straggler(), true);
-            } else if (!inFlight.isEmpty()) {
-                carry(inFlight.remove(random.nextInt(inFlight.size())), true);
-            } else {
-                commitAmidWrites(shard, List.of());
-            }
-            callers.holderOf(MoveCallers.ALL.get(random.nextInt(MoveCallers.ALL.size())), groups);
+            step(calm);
         }
         finish();
         return grants;
+    }
+
+    /** @param calm the mean number of steps between failures at random times */
+    private void step(int calm) throws IOException {
+        int shard = random.nextInt(SHARDS);
+        if (random.nextInt(calm) == 0) {
+            groups.get(shard).fail();
+        } else if (justShipped != null && random.nextInt(8) == 0) {
+            groups.get(random.nextInt(4) == 0 ? justShipped.getTarget() : justShipped.getSource())
+                    .fail();
+            justShipped = null;
+        } else if (random.nextInt(100) == 0) {
+            beginAMove(shard);
+        } else if (random.nextInt(cut.isEmpty() ? 600 : 3) == 0) {
+            takeCutFurther();
+        } else if (random.nextInt(12) == 0) {
+            startRelay(shard);
+        } else if (random.nextInt(25) == 0 && !stragglers.isEmpty()) {
+            carry(straggler(), true);
+        } else if (!inFlight.isEmpty()) {
+            carryOrBreak(inFlight.remove(random.nextInt(inFlight.size())));
+        } else {
+            commitAmidWrites(shard, List.of());
+        }
+        callers.holderOf(MoveCallers.ALL.get(random.nextInt(MoveCallers.ALL.size())), groups);
     }
 
     @Override
@@ -137,6 +163,57 @@ final class MoveSimulation implements AutoCloseable {
                         .build()));
     }
 
+    private void carryOrBreak(Message message) throws IOException {
+        if (grantsToBreak > 0 && isGrant(message)) {
+            grantsToBreak--;
+            breakCopy(message.request().getShipment());
+        } else {
+            carry(message, true);
+        }
+    }
+
+    private static boolean isGrant(Message message) {
+        return !message.request().getShipment().getGranted().isEmpty();
+    }
+
+    /**
+     * The grant is held up, and the source changes its leader, thaws the slice and goes on writing. Then the whole old copy
+     * arrives again, or a cut pairs the source as it was with the target after the next grant. Chance seldom draws all that.
+     */
+    private void breakCopy(Shipment grant) throws IOException {
+        List<Message> postponed = List.copyOf(inFlight);
+        inFlight.clear();
+        List<Path> checkpoints = new ArrayList<>();
+        for (SimulatedGroup group : groups) {
+            checkpoints.add(group.checkpoint());
+        }
+        groups.get(grant.getSource()).fail();
+        crowd(grant.getSource());
+        advance(grant.getSource(), ShipmentReceipt.getDefaultInstance());
+        for (int hop = 0; hop < HOPS_TO_THAW && !inFlight.isEmpty(); hop++) {
+            carry(inFlight.removeFirst(), false);
+        }
+        crowd(grant.getSource());
+        if (grantsToBreak % 2 == 0) {
+            List.copyOf(copies.getOrDefault(grant.getCopy(), Set.of())).forEach(old -> carry(old, false));
+        } else {
+            for (boolean granted = false; !granted && !inFlight.isEmpty(); ) {
+                granted = isGrant(inFlight.getFirst());
+                carry(inFlight.removeFirst(), false);
+            }
+            checkpoints.set(grant.getTarget(), groups.get(grant.getTarget()).checkpoint());
+            checkBooks(checkpoints);
+        }
+        MoveCallers.ALL.forEach(owner -> callers.holderOf(owner, groups));
+        inFlight.addAll(postponed);
+    }
+
+    private void crowd(int shard) {
+        for (int entry = 0; entry < 300; entry++) {
+            commitAmidWrites(shard, List.of());
+        }
+    }
+
     private void carry(Message message, boolean lossy) {
         if (lossy && random.nextInt(4) == 0) {
             stragglers.add(message);
@@ -159,6 +236,8 @@ final class MoveSimulation implements AutoCloseable {
             inFlight.add(new Message(
                     answer.getShipment().getTarget(),
                     StoreRequest.newBuilder().setShipment(answer.getShipment()).build()));
+            copies.computeIfAbsent(answer.getShipment().getCopy(), _ -> new LinkedHashSet<>())
+                    .add(inFlight.getLast());
         } else if (answer.hasShipmentReceipt()) {
             advance(message.request().getShipment().getSource(), answer.getShipmentReceipt());
         } else if (answer.hasReceipts()) {
@@ -188,11 +267,15 @@ final class MoveSimulation implements AutoCloseable {
     private void takeCutFurther() throws IOException {
         cut.add(groups.get(cut.size()).checkpoint());
         if (cut.size() == SHARDS) {
-            assertThat(TrialBalance.of(cut, groups).orElse(0))
-                    .as("money in a cut")
-                    .isZero();
+            checkBooks(cut);
             cut.clear();
         }
+    }
+
+    private void checkBooks(List<Path> checkpoints) throws IOException {
+        assertThat(TrialBalance.of(checkpoints, groups).orElse(0))
+                .as("money in a cut")
+                .isZero();
     }
 
     /** Once nothing fails any more, every move ends and every credit arrives. */

@@ -3,15 +3,19 @@ package dev.tallowpay.store.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.raft.sim.Mutant;
 import dev.tallowpay.store.api.Advance;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,6 +31,41 @@ class MoveSimulationTest {
     void callersCannotTellThatSlotsMove(long seed) throws IOException {
         try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity())) {
             assertThat(simulation.run()).as("grants").isPositive();
+        }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norThatCopiesBreakAsTheyAreGranted(long seed) throws IOException {
+        assertThat(failureOf(seed)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("bugs")
+    void findsAPlantedBugInTheSameSeeds(Mutant mutant, @TempDir Path scratch) throws Exception {
+        mutant.assertFoundBy(
+                MoveSimulationTest.class, seeds(), Path.of("src/main/java/dev/tallowpay/store/state"), scratch);
+    }
+
+    static List<Mutant> bugs() {
+        return List.of(
+                new Mutant("a broken copy's rows stay", "Unloading", "keys.forEach(key -> write(key, null));", ""),
+                new Mutant(
+                        "a shipment of an earlier attempt is taken",
+                        "Imports",
+                        "shipment.getAttempt() == copy.getAttempt()",
+                        "true"),
+                new Mutant(
+                        "a cut ignores the attempt", "Holdings", "other == target && itsAttempt > attempt", "false"));
+    }
+
+    /** Also for {@link Mutant}, which calls it in another class loader. */
+    static String failureOf(long seed) throws IOException {
+        try (MoveSimulation simulation = new MoveSimulation(seed, UnaryOperator.identity())) {
+            simulation.runBreakingCopies(4);
+            return "";
+        } catch (AssertionError e) {
+            return e.toString();
         }
     }
 

@@ -1,0 +1,16 @@
+# A gateway that cannot refuse fast enough
+
+**Found by** reading the design ([woken-gateway](woken-gateway.md)).
+
+**How it showed.** Callers of such a gateway get neither an answer nor a refusal.
+
+**Cause.** Even a refusal unread costs CPU, and nothing sheds what is beyond that.
+
+**Still open.** No fix was tried with this test.
+
+**Test.** [The script](../harness/finds/load-K14-gateway-falls-behind/run) gives one gateway a twentieth of its CPU for 10 s, at 60% of capacity, with callers
+who do not back off. That is half of what the matrix leaves it, and stands for a flood that one machine cannot send. It shows the silence, not that the lag has
+no bound.
+
+**Runs.** One run on 8 cores, with a capacity of 104,041 a second from one search: 86% of the attempts from the fault's fourth to its eighth second got no
+answer. The control was not run.

@@ -1,0 +1,14 @@
+# A growth copies twice, and frees nothing
+
+**Found by** the authors of [growth](growth.md).
+
+**How it showed.** A copy starts again at each change of the source's leader. The source frees no disk. Moved keys of edits never expire.
+
+**Cause.** A copy's progress is only in the leader's memory, and the source's files are never rewritten.
+
+**Still open.** No fix was tried with this test.
+
+**Test.** [The script](../harness/finds/load-K15-growth-wastes-work/run) moves 400,000 prices twice, and kills the source's leader halfway through the second
+move. It counts shipments, and weighs the source 5 s after the first move. **The keys that never expire have no test.**
+
+**Runs.** One run on 4 cores: 449 shipments, and 698 with the kill. The source went from 47 to 48 MiB. The control was not run.

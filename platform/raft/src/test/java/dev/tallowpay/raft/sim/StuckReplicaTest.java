@@ -2,6 +2,7 @@ package dev.tallowpay.raft.sim;
 
 import static dev.tallowpay.raft.sim.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.raft.Raft;
 import java.util.List;
@@ -73,6 +74,24 @@ class StuckReplicaTest {
         mended.forEach(machine -> machine.setDiskFull(false));
         mended.forEach(Machine::start);
         assertThat(group.longestOutageMillis(5_000)).isLessThan(RECOVERY_MILLIS);
+    }
+
+    /** A known issue: only the full replica has the floor, and it cannot lead. */
+    @Test
+    void expectedToFailTwoReplicasRejoinBesideAFullDiskThatIsAheadOfThem() {
+        List<Machine> mended = List.of(group.machine(1), group.machine(2));
+        mended.forEach(machine -> machine.setDiskFull(true));
+        group.world().runFor(1_000);
+        group.machine(0).setDiskFull(true);
+        mended.forEach(Machine::crash);
+        group.world().runFor(1_000);
+        mended.forEach(machine -> machine.setDiskFull(false));
+        mended.forEach(Machine::start);
+
+        assertThatThrownBy(() -> assertThat(group.longestOutageMillis(5_000)).isLessThan(RECOVERY_MILLIS))
+                .isInstanceOf(AssertionError.class);
+        group.machine(0).setDiskFull(false);
+        group.settle();
     }
 
     @Test

@@ -53,16 +53,23 @@ class Conductor:
         topology = office.TOPOLOGY if plan.old_keys else Path(__file__).with_name("topology.yaml")
         first_tree = plan.upgrade.earlier_tree if plan.upgrade else plan.tree
         self._topology = topology
-        kind = Fleet if plan.several_hosts else Cluster
-        self._cluster = kind(first_tree, plan.scratch / "cluster", topology)
         self._lacking = {} if shutil.which("h2load") else {"h2load": "needs h2load"}
+        self._disks = self._make_disks()
+        folder = plan.scratch / "cluster"
+        if self._disks:
+            # A new cluster begins only on the disk that it was made on.
+            (on_disk := self._disks[-1].root / folder.name).mkdir()
+            folder.symlink_to(on_disk)
+        kind = Fleet if plan.several_hosts else Cluster
+        self._cluster = kind(first_tree, folder, topology)
         self._skipped: dict[str, str] = {}
         self._failures: list[str] = []
 
     def run(self) -> None:
         seed = self._plan.load.seed
+        self._put_replicas_on_disks()
         stage = Stage(
-            self._cluster, self._network(), self._disks(), self._clock, seed, self._plan.out
+            self._cluster, self._network(), self._disks, self._clock, seed, self._plan.out
         )
         if "foreign-disks" in self._plan.rounds:
             stranger.leave_data(self._plan.tree, stage.stranger, self._topology)
@@ -88,23 +95,25 @@ class Conductor:
             self._clock.say(str(cause).strip())
             return None
 
-    def _disks(self) -> list[Disk]:
+    def _make_disks(self) -> list[Disk]:
         try:
             if not self._plan.isolated:
                 raise Void("this user cannot make a mount namespace")
-            disks = [Disk(self._plan.scratch / f"disk-{index}") for index in range(ZONES + 1)]
+            return [Disk(self._plan.scratch / f"disk-{index}") for index in range(ZONES + 1)]
         except (Void, FileNotFoundError) as cause:
             self._lacking["disks"] = "needs root, mkfs.ext4 and loop devices"
             self._clock.say(str(cause).strip())
             return []
-        self._cluster.root.symlink_to(shutil.move(self._cluster.root, disks[-1].root))
+
+    def _put_replicas_on_disks(self) -> None:
+        if not self._disks:
+            return
         self._cluster.read()
         for node in self._cluster.tier("store"):
-            folder = disks[node.zone].root / node.name
+            folder = self._disks[node.zone].root / node.name
             folder.mkdir()
             node.data_dir.symlink_to(folder)
-        shell("sync", "--file-system", *(disk.root for disk in disks))
-        return disks
+        shell("sync", "--file-system", *(disk.root for disk in self._disks))
 
     def _under_load(self, stage: Stage) -> None:
         plan = self._plan

@@ -62,7 +62,7 @@ async def _bad_input(caller: Caller) -> None:
     await expect(401, "missing_token", ANN, pay, _order(), Authorization="")
     expired = "Bearer " + token(caller.token_key, ANN, lifetime_s=-600)
     await expect(401, "expired_token", ANN, pay, _order(), Authorization=expired)
-    await expect(400, "invalid_field", BANK, "POST /v1/top-ups", {"shopper": ANN, "amount": 1})
+    await expect(400, "invalid_field", BANK, "POST /v1/top-ups", {"shopper": "", "amount": 1})
     await expect(404, "no_such_path", ANN, "GET /v1/checkout")
     await expect(405, "wrong_method", ANN, "GET /v1/checkouts")
     for query in ("limit=0", "limit=501", "after=x", "after=999", "cursor=1"):

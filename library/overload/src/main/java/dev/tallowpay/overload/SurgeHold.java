@@ -158,9 +158,10 @@ public final class SurgeHold {
         return clock.nanos() - disturbedAt < AppointmentBook.HORIZON.toNanos();
     }
 
-    /** Whether this server's callers have gone to the others, as when it stops or leaves a balancer. */
+    /** Whether this server's steady traffic has gone to the others, as when it stops or leaves a balancer. */
     boolean callersMoved() {
-        return row.onlyElsewhere(SilenceWatch.PAUSE_NANOS, clock.nanos());
+        long now = clock.nanos();
+        return watch.watching() && watch.silent(now) && row.onlyElsewhere(SilenceWatch.PAUSE_NANOS, now);
     }
 
     /** See {@link RowTraffic#ownPart}. */

@@ -19,20 +19,44 @@ final class PaddedKey {
     private PaddedKey() {}
 
     static void submit(EdgeLink edge, Attempt write, String padded, Consumer<Verdict> done) {
+        Request bare = write.request();
+        Runnable asBare = () -> edge.submit(write, done);
+        Runnable asPadded = () -> edge.submit(
+                write.asking(write.head(), bare.toBuilder().setKey(padded).build()), done);
+        lookUp(edge, write, padded, done, state -> {
+            if (state == KeyState.KEY_STATE_NOT_APPLIED) {
+                // The quoted spelling may have been closed after this write was applied without its spaces.
+                lookUp(
+                        edge,
+                        write,
+                        bare.getKey(),
+                        done,
+                        other -> (other == KeyState.KEY_STATE_APPLIED ? asBare : asPadded).run());
+            } else {
+                (state == KeyState.KEY_STATE_OPEN ? asBare : asPadded).run();
+            }
+        });
+    }
+
+    /** If the look-up fails, the write is refused. */
+    private static void lookUp(
+            EdgeLink edge, Attempt write, String key, Consumer<Verdict> done, Consumer<KeyState> found) {
         Request request = write.request();
         Request lookUp = Request.newBuilder()
                 .setLookUpKey(Nothing.getDefaultInstance())
-                .setKey(padded)
+                .setKey(key)
                 .setCaller(request.getCaller())
                 .setRequestId(request.getRequestId())
                 .build();
-        edge.submit(write.asking(headOfLookUp(write.head()), lookUp), verdict -> {
+        edge.submit(write.asking(headOfLookUp(write.head(), key), lookUp), verdict -> {
             switch (verdict.reply()) {
                 case Reply.Answer answer -> {
-                    boolean open = answer.as(Response.parser()).getKeyState() == KeyState.KEY_STATE_OPEN;
-                    Request keyed =
-                            open ? request : request.toBuilder().setKey(padded).build();
-                    edge.submit(write.asking(write.head(), keyed), done);
+                    Response response = answer.as(Response.parser());
+                    if (response.hasKeyState()) {
+                        found.accept(response.getKeyState());
+                    } else {
+                        done.accept(verdict);
+                    }
                 }
                 case Reply.Refused _ -> done.accept(verdict);
                 case Reply.Unknown unknown ->
@@ -42,11 +66,11 @@ final class PaddedKey {
         });
     }
 
-    private static Head headOfLookUp(Head write) {
+    private static Head headOfLookUp(Head write, String key) {
         return new Head(
                 Route.LOOK_UP_KEY.flow,
                 write.shard(),
-                Hashes.extend(write.intention(), Route.LOOK_UP_KEY.template),
+                Hashes.extend(write.intention(), key),
                 false,
                 false,
                 write.caller(),

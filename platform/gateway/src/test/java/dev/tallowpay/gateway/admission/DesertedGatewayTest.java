@@ -8,6 +8,8 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,26 @@ class DesertedGatewayTest {
         assertThat(served).isEqualTo(begun);
     }
 
+    @Test
+    void ifItNeverHadSteadyTrafficItsWaitersAreServedThere() {
+        gatewaysLeft = 2;
+        bench.pricing = backend;
+        bench.guardRoutes();
+        backend.freeze(1, 30, 34);
+        for (long at = DESERTED_AT; at < 60 * SECOND; at += SECOND / 100) {
+            bench.at(at, () -> send(random.nextLong(), 1, null));
+        }
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            bench.at(
+                    31 * SECOND,
+                    () -> bench.submit(2, patient(random.nextLong(), 1, null), end -> replies.add(end.reply())));
+        }
+        bench.runUntil(70 * SECOND);
+
+        assertThat(replies).hasSize(40).hasOnlyElementsOfType(Reply.Answer.class);
+    }
+
     private void run(int left) {
         gatewaysLeft = left;
         bench.pricing = backend;
@@ -57,12 +79,16 @@ class DesertedGatewayTest {
         bench.runUntil(100 * SECOND);
     }
 
-    private void send(long key, int number, @Nullable String ticket) {
+    private Attempt patient(long key, int number, @Nullable String ticket) {
         long now = bench.nanos();
         var deadline = new Deadline(now + 30 * SECOND);
         var head = new Head(Flow.PAYMENT, 0, key, true, false, key, now, deadline, number, 60 * SECOND, ticket);
-        int gateway = random.nextInt(now < DESERTED_AT || gatewaysLeft == 0 ? 3 : gatewaysLeft);
-        bench.submit(gateway, new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1), verdict -> {
+        return new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1);
+    }
+
+    private void send(long key, int number, @Nullable String ticket) {
+        int gateway = random.nextInt(bench.nanos() < DESERTED_AT || gatewaysLeft == 0 ? 3 : gatewaysLeft);
+        bench.submit(gateway, patient(key, number, ticket), verdict -> {
             if (verdict.reply() instanceof Reply.Answer) {
                 served++;
                 return;

@@ -134,7 +134,7 @@ class AttemptTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KEY_STATE_OPEN, 'k'", "KEY_STATE_APPLIED, ' k '", "KEY_STATE_NOT_APPLIED, ' k '"})
+    @CsvSource({"KEY_STATE_OPEN, 'k'", "KEY_STATE_APPLIED, ' k '"})
     void aKeyKeepsItsPaddingOnlyIfItWasSettledSo(KeyState stored, String key) throws Exception {
         try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
             wire.send(Call.checkout(" k "));
@@ -143,6 +143,26 @@ class AttemptTest {
 
             assertThat(lookUp.attempt().request().getKey()).isEqualTo(" k ");
             assertThat(edge.next().attempt().request().getKey()).isEqualTo(key);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KEY_STATE_OPEN, ' k '", "KEY_STATE_NOT_APPLIED, ' k '", "KEY_STATE_APPLIED, 'k'"})
+    void aPaddedKeyThatWasNotAppliedGivesWayOnlyToAPaymentWithoutThePadding(KeyState bare, String key)
+            throws Exception {
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.send(Call.checkout(" k "));
+            edge.next()
+                    .answer(
+                            gateway,
+                            TestGateway.answer(Response.newBuilder().setKeyState(KeyState.KEY_STATE_NOT_APPLIED)));
+            HeldEdge.Held second = edge.next();
+            assertThat(second.attempt().request().getKey()).isEqualTo("k");
+            second.answer(gateway, TestGateway.answer(Response.newBuilder().setKeyState(bare)));
+
+            Request write = edge.next().attempt().request();
+            assertThat(write.hasCheckout()).isTrue();
+            assertThat(write.getKey()).isEqualTo(key);
         }
     }
 

@@ -134,3 +134,155 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The first runs of 0.4.0](results-0.4.0.md): why the matrix got worse. *Superseded by the next entry.*
 - [The final runs of 0.4.0](final-runs-0.4.0.md): the matrix at two loads, capacity, and what to try next.
 - [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. The README's [known issues](../README.md#known-issues) are those still open.
+
+- [A backlog of bulky entries could fill a replica's memory](K13-bulky-replay.md)
+- [The runs' tables of contents grew for ever](K16-run-contents.md)
+- [The outside audit could not start its cluster](audit-cannot-found-its-cluster.md)
+- [A cut from a deposed leader](backup-deposed-leader-stale-cut.md)
+- [A backup whose restored cluster never survived a restart](backup-election-poisons-backup.md)
+- [`up` gave a half-restored folder a topology](backup-interrupted-restore-then-up.md)
+- [Credits settled into a group that was known to be rolled back](backup-put-back-loses-credits.md)
+- [A restore refused tokens from before an unfinished rotation](backup-restore-drops-old-tokens.md)
+- [`rotate token` could not finish beside a host whose only gateway was a spare](backup-rotate-blocked-by-spare.md)
+- [A rotation to a chosen key dropped the key before last](backup-second-rotation-drops-key.md)
+- [Two keys with accented letters became one](clients-accented-keys-collide.md)
+- [A busy common pool lifted the deadline of a body](clients-busy-common-pool-lifts-deadline.md)
+- [A busy common pool hid answers from the Java client](clients-busy-common-pool-loses-answers.md)
+- [`closeKey` said `REFUSED` for a close that took effect](clients-closekey-says-refused.md)
+- [The gRPC guard dropped work that a handler had detached](clients-grpc-fork-drops-work.md)
+- [The gRPC guard replaced a handler's "do not retry"](clients-grpc-pushback-overwritten.md)
+- [The gRPC guard refused calls whose handler had run](clients-grpc-refused-but-ran.md)
+- [Java 25 resent checkouts unseen behind HAProxy](clients-haproxy-hidden-resend.md)
+- [The switch for hidden retries stopped the Java client from failing over](clients-hidden-retries-switch-breaks-failover.md)
+- [`GuardedHttpClient` outlived its deadline](clients-http-deadline-restarts.md)
+- [On Jetty some answers left without a hint](clients-jetty-hints-missing.md)
+- [The nginx file did not say how to reach gateways with TLS](clients-nginx-no-tls.md)
+- [Behind nginx, paid checkouts were answered `refused`](clients-nginx-refused-but-paid.md)
+- [Behind nginx a resent checkout got its deadline afresh](clients-nginx-restarts-deadline.md)
+- [Graceful restarts behind nginx lose checkouts](clients-nginx-rolling-restart-loses.md)
+- [nginx gave up after three dead gateways](clients-nginx-three-tries.md)
+- [A request's own timeout did not bound its body](clients-own-timeout-skips-body.md)
+- [A cache kept a refusal](clients-refusal-cached.md)
+- [A stream that opened on a retry stayed a retry](clients-retry-mark-outlives-retry.md)
+- [A 503 left without a hint after a forward, or with its length set last](clients-servlet-hints-missing.md)
+- [A refusal from below became a bare 500](clients-servlet-refusal-becomes-500.md)
+- [A slow service had most of every burst refused](clients-slow-bursts-stalled-for-good.md)
+- [A slow token passed for a late connection](clients-slow-token-counts-as-outage.md)
+- [Spring answered 200 for an order whose dependency had died](clients-spring-swallows-refusal.md)
+- [A streamed body that broke off was no refusal](clients-streamed-body-cut-gives-500.md)
+- [Behind a TCP balancer the Java client never left a silent gateway](clients-stuck-behind-tcp-balancer.md)
+- [The Java client said `REFUSED` for a paid checkout when a TLS connection closed](clients-tls-close-says-refused.md)
+- [A failing token supplier hid a payment](clients-token-failure-hides-payment.md)
+- [One parcel deposed its destination's leader again and again](core-big-parcel-deposes-leader.md)
+- [A backlog of credits never crossed a slow link](core-big-parcel-never-settles.md)
+- [A replica without its lineage refused its own folder](core-missing-lineage-refused.md)
+- [A node that could open no file for a moment exited](core-no-descriptor-ends-node.md)
+- [A disk without inodes ended its replica](core-out-of-inodes-ends-replicas.md)
+- [A passing read error stopped a shard whose files were whole](core-passing-read-error-ends-shard.md)
+- [After its callers pause, a healthy cluster refuses fresh keys](core-pause-of-callers-refuses-fresh-keys.md)
+- [The scrub passed a journal that had lost its end](core-scrub-misses-short-journal.md)
+- [A leader with slow reads never handed over](core-slow-reads-keep-leader.md)
+- [After a node's clock stood still, it ran expired work for hours](core-suspended-node-runs-expired-work.md)
+- [A suspended pricing node charged a replaced price](core-suspended-pricing-charges-old-price.md)
+- [A leader that callers could not reach kept its shard](core-unreachable-leader-stays.md)
+- [A write with a bad request line got no Outcome](edge-bad-request-line-has-no-outcome.md)
+- [One shopper's removed cart lines stalled its shard](edge-cart-churn-stalls-shard.md)
+- [Conditional writes were carried out](edge-conditional-writes.md)
+- [A full outbox was called a stall](edge-full-outbox-called-stall.md)
+- [A caller who half-closed lost its answers](edge-half-close-loses-answers.md)
+- [An oversized body ended unknown on Java 17](edge-large-body-hangs-java-17.md)
+- [A paid checkout with a padded key was replayed as not applied](edge-padded-replay-says-not-applied.md)
+- [A partial head was held for 120 s, not 10](edge-partial-head-held.md)
+- [Pipelined requests expired milliseconds after they were sent](edge-pipelined-requests-expire-early.md)
+- [Retries after order_not_settled or history_lost counted as first attempts](edge-postponed-retries-amplify.md)
+- [In light traffic, long deadlines no longer waited out a stall](edge-quiet-gateway-drops-waiters.md)
+- [A stopping gateway never told a pipelining caller](edge-stopping-gateway-never-closes-pipeline.md)
+- [Some valid shoppers could not be topped up](edge-top-up-of-prefixed-id.md)
+- [Catalog uploads filled the store's heap](engine-imports-fill-store-heap.md)
+- [A journal position had 44 bits and no guard](journal-position-overflow.md)
+- [A full machine stays knocked over](load-K10-starved-machine.md)
+- [A gateway that cannot refuse fast enough](load-K14-gateway-falls-behind.md)
+- [A growth copies twice, and frees nothing](load-K15-growth-wastes-work.md)
+- [A stranger takes others' share](load-K17-stranger-takes-share.md)
+- [Simulated cases that pass the bound](load-K19-simulated-amplification.md)
+- [The adapters refuse after each short pause](load-K20-adapters-refuse-after-pauses.md)
+- [Late starts near capacity](load-K21-late-starts.md)
+- [Slow refusals near capacity](load-K22-slow-refusals.md)
+- [Recovery takes over 15 s](load-K23-slow-recovery.md)
+- [Closing a key takes over 15 s](load-K24-slow-close.md)
+- [A woken gateway hangs up](load-K25-woken-gateway-hangs-up.md)
+- [A cold cluster refuses checkouts](load-K26-cold-cluster-refuses.md)
+- [A crowd hurts its bystanders](load-K27-crowd-hurts-bystanders.md)
+- [Callers who do as they are told are refused](load-K28-callers-who-obey-are-refused.md)
+- [Refusals long after a fault](load-K29-refused-long-after-fault.md)
+- [Goodput dips in a change of shape](load-K30-resize-dips.md)
+- [The client after a graceful stop](load-K32-client-slow-after-stop.md)
+- [Shipped scenarios that miss their goals](load-K33-shipped-scenarios-fail.md)
+- [Handshakes keep a narrow link full](load-K9-handshakes-fill-link.md)
+- [Cart edits ignore the hot merchant](load-T9-carts-ignore-hot-merchant.md)
+- [`apply` moved slots away from nodes that were stuck on an old map](ops-apply-misses-nodes-on-old-map.md)
+- [A backup lacked the gateways' own certificate](ops-backup-lacks-gateway-certificate.md)
+- [`backup` on a stopped folder read its running copy](ops-copy-backs-up-the-original.md)
+- [Two small faults before a first start](ops-fresh-folder-slips.md)
+- [Generations of a backup shared one lock](ops-generations-share-a-lock.md)
+- [A growth never ended if a group had lost history](ops-growth-never-ends-under-lost-history.md)
+- [An IPv6 host could not link with an IPv4 one](ops-ipv6-host-cannot-link.md)
+- [One machine under two names held a group's majority](ops-one-machine-under-two-names.md)
+- [A key that 0.3.0 stored with a space could pay twice](ops-padded-key-pays-twice.md)
+- [A refused `apply` had changed the cluster](ops-refused-apply-changes-the-cluster.md)
+- [`replace` started the new holder on a folder that was refused](ops-replace-keeps-refused-folder.md)
+- [The rollback of a cluster's only group is not noticed](record-K1-only-group-rolled-back.md)
+- [A rollback without a witness was never noticed](record-K1-rollback-never-noticed.md)
+- [A rolled-back group answered before its witness was heard](record-K1-rolled-back-shard-answers.md)
+- [One bad block in each replica stopped the shard](record-K11-three-bad-blocks.md)
+- [A gateway that lost its callers sent all its waiters at once](record-K18-stopping-gateway-bursts.md)
+- [`replace` trusted a survivor's old disk](record-K2-replace-trusts-old-disk.md)
+- [Two sides of a cut each made their own map](record-K3-two-maps-one-version.md)
+- [Every new map dropped the room that a gateway had promised](record-K31-new-map-drops-room.md)
+- [A folder copied before its first start founded every shard again](record-K4-copied-folder-founds-again.md)
+- [Open: every host set up again from the first hand-out founds the cluster again](record-K4-early-copies-on-every-host.md)
+- [Two hosts with different token keys both ran under `run`](record-K4-two-token-keys-run.md)
+- [A restore brought a retired token key back](record-K5-restore-revives-retired-key.md)
+- [A replay was refused while its merchant's shard was down](record-K6-replay-refused.md)
+- [A balance stopped at 2^63 - 1](record-K7-balance-saturates.md)
+- [The books never balanced after `accept-loss`](record-K7-books-after-accept-loss.md)
+- [A close that counted its attempts waited behind the backlog](record-counted-close-waits-in-book.md)
+- [Retried closes passed the retry budget](record-retried-closes-amplify.md)
+- [`apply` stopped live replicas, and called their data deletable](seats-apply-stops-other-hosts.md)
+- [`apply` reported success for a plan that was taken back](seats-cancelled-apply-reports-success.md)
+- [An edit of `base_port` on one stopped host made other hosts' nodes exit](seats-edit-on-one-host-stops-others.md)
+- [A stopped folder took the map of its running copy](seats-folder-takes-map-of-its-copy.md)
+- [An interrupted `replace` could not be repeated](seats-interrupted-replace-cannot-be-repeated.md)
+- [A command that was killed as it launched a node lost track of it](seats-killed-command-orphans-node.md)
+- [No node could start once a lost machine's name stopped resolving](seats-lost-host-name-stops-starts.md)
+- [Naming a host moved its gateway to another port](seats-naming-a-host-moves-gateway-port.md)
+- [Spreading one machine over three gave up a replica too early](seats-one-machine-to-three.md)
+- [`replace --host` left the new host out of the map](seats-replace-new-host-forgotten.md)
+- [An `apply` that was held up removed a store group](seats-rival-apply-drops-groups.md)
+- [`run` refused a machine's second container](seats-second-container-refused.md)
+- [A stopped cluster's replicas could all be moved at once](seats-stopped-move-empties-shard.md)
+- [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
+- [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
+- [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)
+- [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
+- [A ledger that is cut off from one shard keeps the outbox](shape-K35-cut-off-ledger-keeps-lease.md)
+- [A growth ended the new group's replicas with an out-of-memory error](shape-K36-growth-out-of-memory.md)
+- [After a leader is killed late in a large move, apply gives up](shape-K37-move-stands-still.md)
+- [After apply is killed in a growth, one group's stall spreads](shape-K38-stale-map-spreads-stall.md)
+- [`up` failed after an interrupted growth](shape-K39-up-fails-after-interrupted-growth.md)
+- [After a growth was taken back, the next was stuck on an old record](shape-K40-growth-stuck-on-stale-seat.md)
+- [`books` and `backup` failed while groups were being listed](shape-K41-books-fail-during-growth.md)
+- [The simulations missed planted bugs](simulations-miss-planted-bugs.md)
+- [One failed sync made a replica discard its log and state](store-failed-sync-discards-replica.md)
+- [A full disk kept two healthy replicas from rejoining](store-floor-from-full-disk.md)
+- [A missing MANIFEST ended every start](store-missing-manifest.md)
+- [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
+- [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
+- [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)
+- [One unreadable block crashed a replica at every start](store-unreadable-block.md)
+- [A vote-out beside a full disk](store-vote-out-beside-full-disk.md)
+- [Nobody was voted out while leaders kept changing](vote-out-across-leaders.md)

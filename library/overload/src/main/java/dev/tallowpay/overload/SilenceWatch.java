@@ -30,12 +30,14 @@ final class SilenceWatch {
     private long lastReadAt;
     private long gapEndedAt;
     private long steadyAt;
+    private long pauseEndedAt;
     private boolean resumed;
 
     SilenceWatch(long now) {
         lastReadAt = now;
         aliveAt = now;
         gapEndedAt = now;
+        pauseEndedAt = now;
         steadyAt = now - HABIT_NANOS;
     }
 
@@ -59,6 +61,7 @@ final class SilenceWatch {
         } else if (now - gapEndedAt >= STEADY_NANOS) {
             steadyAt = now;
         }
+        pauseEndedAt = gap > PAUSE_NANOS ? now : pauseEndedAt;
         lastReadAt = now;
         usual.record(now, 1);
         return silence;
@@ -103,6 +106,11 @@ final class SilenceWatch {
 
     boolean silent(long now) {
         return now - lastReadAt > PAUSE_NANOS;
+    }
+
+    /** Whether steady traffic has stopped. A burst that is over is none, however large. */
+    boolean stopped(long now) {
+        return silent(now) && watching() && lastReadAt - pauseEndedAt >= STEADY_NANOS;
     }
 
     private double perSecond() {

@@ -161,7 +161,7 @@ public final class SurgeHold {
     /** Whether this server's steady traffic has gone to the others, as when it stops or leaves a balancer. */
     boolean callersMoved() {
         long now = clock.nanos();
-        return watch.watching() && watch.silent(now) && row.onlyElsewhere(SilenceWatch.PAUSE_NANOS, now);
+        return watch.stopped(now) && row.onlyElsewhere(SilenceWatch.PAUSE_NANOS, now);
     }
 
     /** See {@link RowTraffic#ownPart}. */

@@ -252,22 +252,27 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The books never balanced after `accept-loss`](record-K7-books-after-accept-loss.md)
 - [A close that counted its attempts waited behind the backlog](record-counted-close-waits-in-book.md)
 - [Retried closes passed the retry budget](record-retried-closes-amplify.md)
+- [apply does not start its own machine's nodes if they hold most replicas](seats-apply-does-not-start-own-stores.md)
 - [`apply` stopped live replicas, and called their data deletable](seats-apply-stops-other-hosts.md)
 - [`apply` reported success for a plan that was taken back](seats-cancelled-apply-reports-success.md)
 - [An edit of `base_port` on one stopped host made other hosts' nodes exit](seats-edit-on-one-host-stops-others.md)
 - [A stopped folder took the map of its running copy](seats-folder-takes-map-of-its-copy.md)
 - [An interrupted `replace` could not be repeated](seats-interrupted-replace-cannot-be-repeated.md)
+- [An apply that gives the store's host another address cannot be repeated](seats-killed-apply-cannot-be-repeated.md)
 - [A command that was killed as it launched a node lost track of it](seats-killed-command-orphans-node.md)
 - [No node could start once a lost machine's name stopped resolving](seats-lost-host-name-stops-starts.md)
 - [Naming a host moved its gateway to another port](seats-naming-a-host-moves-gateway-port.md)
 - [Spreading one machine over three gave up a replica too early](seats-one-machine-to-three.md)
 - [`replace --host` left the new host out of the map](seats-replace-new-host-forgotten.md)
 - [An `apply` that was held up removed a store group](seats-rival-apply-drops-groups.md)
+- [A rotation passes a silent store host, and the gateway cannot restart](seats-rotate-skips-silent-store-host.md)
 - [`run` refused a machine's second container](seats-second-container-refused.md)
 - [A stopped cluster's replicas could all be moved at once](seats-stopped-move-empties-shard.md)
 - [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
 - [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
 - [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)
+- [A folder that 0.4.0 made and never ran is said to have run](seats-upgrade-before-first-start.md)
+- [After an upgrade a gateway exits, if 0.4.0 rotated its key](seats-upgrade-ends-rotated-gateway.md)
 - [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
 - [A ledger that is cut off from one shard keeps the outbox](shape-K35-cut-off-ledger-keeps-lease.md)
 - [A growth ended the new group's replicas with an out-of-memory error](shape-K36-growth-out-of-memory.md)
@@ -277,9 +282,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a growth was taken back, the next was stuck on an old record](shape-K40-growth-stuck-on-stale-seat.md)
 - [`books` and `backup` failed while groups were being listed](shape-K41-books-fail-during-growth.md)
 - [The simulations missed planted bugs](simulations-miss-planted-bugs.md)
+- [The wait that accept-loss ended returns at the next election](store-accept-loss-wait-returns.md)
 - [One failed sync made a replica discard its log and state](store-failed-sync-discards-replica.md)
 - [A full disk kept two healthy replicas from rejoining](store-floor-from-full-disk.md)
 - [A missing MANIFEST ended every start](store-missing-manifest.md)
+- [A key retired on a restored cluster returns with the next restore](store-second-restore-revives-key.md)
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
 - [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)

@@ -12,16 +12,20 @@ CONTROL = "--control" in sys.argv
 
 
 def release_0_3_0(scratch):
-    """The home of an unchanged 0.3.0. OLD_RELEASE may name one that is built already."""
+    return release("71d69aa", scratch.dir)
+
+
+def release(commit, folder):
+    """The home of an unchanged earlier release. OLD_RELEASE may name one that is built already."""
     if os.environ.get("OLD_RELEASE"):
         return os.environ["OLD_RELEASE"]
-    home = Path(scratch.dir) / "0.3.0"
+    home = Path(folder) / commit
     home.mkdir()
-    script = f"set -o pipefail; git archive 71d69aa | tar x -C {shlex.quote(str(home))} && {shlex.quote(str(home))}/tallowpay build"
+    script = f"set -o pipefail; git archive {commit} | tar x -C {shlex.quote(str(home))} && {shlex.quote(str(home))}/tallowpay build"
     if subprocess.run(
         ["bash", "-c", script], env={**os.environ, "TALLOWPAY_AOT": "off"}
     ).returncode:
-        give_up("cannot build 0.3.0")
+        give_up(f"cannot build {commit}")
     return str(home)
 
 

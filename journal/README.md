@@ -293,3 +293,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One unreadable block crashed a replica at every start](store-unreadable-block.md)
 - [A vote-out beside a full disk](store-vote-out-beside-full-disk.md)
 - [Nobody was voted out while leaders kept changing](vote-out-across-leaders.md)
+- [A rolling restart beside a dead group stops a healthy one](store-rolling-restart-beside-dead-group.md)
+- [A flipped bit in a replica's label is never repaired](store-flipped-label-never-repaired.md)
+- [New commands fail against nodes of 0.4.0, with false reasons](seats-no-backup-during-upgrade.md)
+- [What the fixes cost at the peak](cost-of-the-fixes.md)

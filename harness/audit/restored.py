@@ -3,7 +3,7 @@
 import asyncio
 import random
 import shutil
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from audit.caller import Caller, Probe
@@ -52,13 +52,16 @@ def _questions(backup: Backup, record: Path) -> list[Call]:
         if call.answer.ended < backup.began
     ]
     final = read_calls(record, "final-*.jsonl") if backup.last else []
-    # A key that was read as open may have been closed among the final calls.
-    closed = {(c.caller, c.path.removesuffix("/close")) for c in final if c.kind == "close"}
+    # A key that was closed among the final calls must read as its closing did.
+    closings = {
+        (call.caller, call.path.removesuffix("/close")): call.attempts
+        for call in final
+        if call.kind == "close" and call.succeeded
+    }
     reads = [
-        call
+        replace(call, attempts=closings.get((call.caller, call.path), call.attempts))
         for call in final
         if call.method == "GET" and call.succeeded
-        if not ((call.caller, call.path) in closed and call.result()["state"] == "open")
     ]
     return reads + writes[-SAMPLE:] + random.Random(1).choices(writes, k=SAMPLE)
 

@@ -19,7 +19,7 @@ WARM_UP_S = 13
 # This leaves a process room for the greetings that follow a silence.
 RATE_PER_WORKER = 300
 TLS_COST = 4
-READ_BACK_LIMIT_S = 400
+READ_BACK_LIMIT_S = 180
 
 
 @dataclass(frozen=True)

@@ -47,10 +47,10 @@ class Clerk:
             new = range(self._issued - BATCH // 2, self._issued)
             self._send([*new, *self._earlier(BATCH // 2)])
         self._insist(range(self._issued), self._send, self.replays)
+        accounts = list(self._expected_balances().items())
         settled = self._clock.now() + SETTLEMENT_S
         while self._clock.now() < settled:
-            self._send([number for number in self._earlier(BATCH) if number in self._results])
-        accounts = list(self._expected_balances().items())
+            self._send(self._earlier(BATCH))
         self._insist(accounts, self._read_balances, self.balances)
         return [self.fresh, self.replays, self.balances]
 
@@ -118,28 +118,20 @@ class Clerk:
             right = right and checksum == first_checksum and (replayed or closing)
         self.replays.require(right, "first heard, and now", (heard, self._clock.now()), ask, answer)
 
-    def _expected_balances(self) -> dict[str, range]:
-        """A key that never got its answer is a break of its own. It may have paid if in doubt."""
-        writes = self._writes
-        sure, maybe = collections.Counter[str](), collections.Counter[str]()
+    def _expected_balances(self) -> dict[str, int]:
+        writes, changes = self._writes, collections.Counter[str]()
         for number in range(self._issued):
-            pays, heard = writes.kind(number) == Kind.CHECKOUT, number in self._results
-            for party in (writes.shopper(number), writes.merchant(number)):
-                sure[party] += pays and heard
-                maybe[party] += pays and not heard and number in self._in_doubt
-        return {
-            party: range(OPENING_CREDIT - count - maybe[party], OPENING_CREDIT - count + 1)
-            if party.startswith("shopper:")
-            else range(count, count + maybe[party] + 1)
-            for party, count in sure.items()
-        }
+            paid = writes.kind(number) == Kind.CHECKOUT
+            changes[writes.shopper(number)] -= paid
+            changes[writes.merchant(number)] += paid
+        return {p: n + OPENING_CREDIT * p.startswith("shopper:") for p, n in changes.items()}
 
-    def _read_balances(self, accounts: list[tuple[str, range]]) -> list[tuple[str, range]]:
+    def _read_balances(self, accounts: list[tuple[str, int]]) -> list[tuple[str, int]]:
         asks = [Ask(party, "GET", "/v1/account", "", "", 200) for party, _ in accounts]
         unanswered = []
         for (party, balance), answer in zip(accounts, self._exchange(asks)):
             if answer and _definite(answer):
-                right = json.loads(answer.body).get("balance") in balance
+                right = json.loads(answer.body).get("balance") == balance
                 self.balances.require(right, f"{party} should have {balance}", answer)
             else:
                 unanswered.append((party, balance))

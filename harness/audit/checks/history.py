@@ -38,7 +38,6 @@ class History:
         self.samples = [Sample(**line) for line in read_lines(folder / "samples.jsonl")]
         self.checkups = [Checkup(**line) for line in read_lines(folder / "checkups.jsonl")]
         self.organic = [call for call in self.calls if call.kind != "early_close"]
-        self.gateways = {attempt.gateway for call in self.final for attempt in call.attempts}
         self._planned = [call.planned for call in self.organic]
         self.goodput = self._goodput()
         self.rounds = self._rounds()

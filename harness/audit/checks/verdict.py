@@ -21,7 +21,7 @@ from audit.checks.operation import demand, gentle_restarts, health
 from audit.checks.prices import prices
 from audit.checks.results import results
 from audit.checks.recovery import recovery, refusal_latencies, spared_by_the_ledger
-from audit.checks.waiting import booked_returns, hang_ups, served_after_waiting
+from audit.checks.waiting import booked_returns, hang_ups, served_after_waiting, served_or_told
 from audit.record import WRITES, Json
 
 PASSED, BROKEN, BAD_USAGE, VOID = 0, 1, 2, 3
@@ -45,6 +45,7 @@ def findings_of(history: History) -> list[Finding]:
         steady_through_changes(history),
         spared_by_the_ledger(history),
         served_after_waiting(history),
+        served_or_told(history),
         hang_ups(history, keys),
         *booked_returns(history),
         health(history),

@@ -8,6 +8,7 @@ from audit.checks.deadlines import blocks
 from audit.checks.finding import Finding, percentile
 from audit.checks.history import History, PlayedRound
 from audit.checks.keys import Keys
+from audit.checks.recovery import REFUSAL_P99_LIMIT_S
 from audit.record import SILENT, WAITS_OVER_S, WRITES, Attempt, Call, Fault, Manner
 
 # A backlog takes this many times its stall to clear.
@@ -44,6 +45,10 @@ def _queue_s(history: History, time: float) -> float:
     return sum(length for length, ago in spans if ago < CLEARING * length)
 
 
+def _covers_queue(history: History, attempt: Attempt) -> bool:
+    return attempt.deadline_s > WAITS_OVER_S + _queue_s(history, attempt.sent)
+
+
 def served_after_waiting(history: History) -> Finding:
     finding = Finding("a long deadline outlasts a stall", "shares and waits")
     shares = []
@@ -51,8 +56,7 @@ def served_after_waiting(history: History) -> Finding:
         waiters = [
             (call, attempt)
             for call, attempt in _stalled(history, fault)
-            if not call.abandoned
-            and attempt.deadline_s > WAITS_OVER_S + _queue_s(history, attempt.sent)
+            if not call.abandoned and _covers_queue(history, attempt)
         ]
         if len(waiters) >= LEAST_CASES:
             unserved = [call for call, attempt in waiters if not attempt.definite]
@@ -66,6 +70,28 @@ def served_after_waiting(history: History) -> Finding:
             finding.require(wait_s <= limit_s, what, starved=starved)
     finding.note = f"at least {min(shares):.1%} served" if shares else ""
     return finding
+
+
+def served_or_told(history: History) -> Finding:
+    """The others, whose deadline may not cover the queue, must not wait for nothing."""
+    finding = Finding("a deadline too short for the queue is served or refused fast", "stalls")
+    for fault in (fault for fault in history.faults if _alone(history, fault)):
+        doubtful = [
+            (call, attempt)
+            for call, attempt in _stalled(history, fault)
+            if not call.abandoned and not _covers_queue(history, attempt)
+        ]
+        if len(doubtful) >= LEAST_CASES:
+            let_down = [call for call, a in doubtful if not a.definite and not _told_at_once(a)]
+            what = f"{len(let_down)} of {len(doubtful)} waited for nothing in {fault.round}"
+            starved = history.starved(fault.start, fault.end + WAITS_OVER_S)
+            held = 1 - len(let_down) / len(doubtful) >= LEAST_SERVED
+            finding.require(held, what, *let_down[:3], starved=starved)
+    return finding
+
+
+def _told_at_once(attempt: Attempt) -> bool:
+    return attempt.outcome == "refused" and attempt.ended - attempt.sent <= REFUSAL_P99_LIMIT_S
 
 
 def hang_ups(history: History, keys: Keys) -> Finding:
@@ -103,7 +129,7 @@ def _let_in(history: History, manner: Manner, promise: str) -> Finding:
         for refusal, retry in pairwise(call.attempts):
             counts = manner != Manner.ROAMING or retry.gateway != refusal.gateway
             if "retry-ticket" in refusal.headers and counts:
-                if played := _booking_round(history, manner, refusal, retry):
+                if played := _booking_round(history, refusal, retry):
                     returns[played.name].append((call, retry))
     shares = []
     for name, tries in returns.items():
@@ -118,20 +144,9 @@ def _let_in(history: History, manner: Manner, promise: str) -> Finding:
     return finding
 
 
-def _booking_round(
-    history: History, manner: Manner, refusal: Attempt, retry: Attempt
-) -> PlayedRound | None:
+def _booking_round(history: History, refusal: Attempt, retry: Attempt) -> PlayedRound | None:
     """Only if the caller returns to a healthy cluster before the next round begins."""
     begun = [played for played in history.rounds if played.start <= retry.sent]
     if not begun or refusal.ended < begun[-1].start or not history.healthy(retry.sent, retry.ended):
         return None
-    return None if manner == Manner.OBEDIENT and _forgotten(history, refusal, retry) else begun[-1]
-
-
-def _forgotten(history: History, refusal: Attempt, retry: Attempt) -> bool:
-    """Without a ticket the booking is only in the gateways' memory, and ends with the last one."""
-    return any(
-        refusal.ended < fault.end < retry.sent and history.gateways <= set(fault.nodes)
-        for fault in history.faults
-        if not fault.kind.startswith("freeze")
-    )
+    return begun[-1]

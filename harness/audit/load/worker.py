@@ -29,7 +29,6 @@ ABANDONED_SHARE = 0.01
 FOLLOW_PAUSE_S = 0.2
 MOST_EARLY_CLOSES = 5
 READERS = 16
-MOST_REPLAYS = 20_000
 
 
 @dataclass
@@ -70,7 +69,6 @@ class _Worker:
         self._random = random.Random(f"{job.seed} {job.name} callers")
         self._keys_used: Counter[str] = Counter()
         self._last_word: list[Call] = []
-        self._replays: list[Call] = []
         self._tasks: set[asyncio.Task[None]] = set()
         self._early_closes = 0
         self._late_s = 0.0
@@ -88,7 +86,6 @@ class _Worker:
                 self._spawn(self._follow(party))
         self._spawn(self._follow_gateways())
         await self._trade()
-        self._last_word += self._random.sample(self._replays, min(len(self._replays), MOST_REPLAYS))
         await _in_parallel(self._insist(call, self._final) for call in self._last_word)
         await asyncio.sleep(2)
         market = self._market
@@ -167,7 +164,7 @@ class _Worker:
 
     def _follow_up(self, call: Call) -> None:
         if call.answer and call.answer.settles and self._job.keeps_replays.is_set():
-            self._replays.append(replace(call, attempts=[]))
+            self._last_word.append(replace(call, attempts=[]))
         outcomes = {attempt.outcome for attempt in call.attempts}
         if "unknown" in outcomes and not (call.answer and call.answer.settles):
             self._last_word.append(requests.close(call.caller, call.key))

@@ -71,7 +71,7 @@ public final class Checker {
         Finding recovered = recovery.finding(breaches, evidence);
         List<Finding> findings = new ArrayList<>(List.of(
                 safety.durableOnce(),
-                safety.refusalFinal(validity),
+                safety.refusalFinal(),
                 validity.ofWork(amplification.finding()),
                 validity.ofWork(expiredWork.finding(evidence)),
                 breaches.count(Rule.HINTS) > 0 ? recovered : validity.ofFaults(recovered)));
@@ -150,7 +150,7 @@ public final class Checker {
 
     private Verdict verdict(List<Finding> findings, List<String> voidCauses, List<String> doubts) {
         // A wrong answer is wrong however the load and the faults went.
-        if (Stream.of(Rule.values()).anyMatch(rule -> rule != Rule.TIMELY_CLOSE && breaches.count(rule) > 0)) {
+        if (Stream.of(Rule.values()).anyMatch(rule -> breaches.count(rule) > 0)) {
             return Verdict.FAIL;
         }
         if (!voidCauses.isEmpty()) {

@@ -8,11 +8,16 @@ import java.util.List;
  * @param evidence for a broken check, a few cases: what is wrong, then the history lines that show it
  */
 public record Finding(String name, Status status, String limit, String measured, List<String> evidence) {
-    private static final String DOUBT = " cannot be judged, because the generator stalled: ";
+    private static final String DOUBT = " cannot be judged, because ";
 
     /** A cause for voiding one check of one fault: the generator's stalls are enough to explain what it saw. */
     static String doubt(String faultId, String check, String seen) {
-        return faultId + ": " + check + DOUBT + seen;
+        return unjudged(faultId, check, "the generator stalled: " + seen);
+    }
+
+    /** A cause for voiding one check of one fault. */
+    static String unjudged(String faultId, String check, String why) {
+        return faultId + ": " + check + DOUBT + why;
     }
 
     /** Whether a cause for voiding a run concerns only this check. */

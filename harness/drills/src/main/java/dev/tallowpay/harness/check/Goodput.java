@@ -60,10 +60,8 @@ final class Goodput {
     /** Each fault is timed from its own end, whatever other faults are in force meanwhile. */
     Return after(Spell fault) {
         int windows = streak.length - 1;
-        for (int step = (int) Math.min(Math.ceilDiv(Math.max(0, fault.overUs()), Timeline.STEP_US), windows);
-                ;
-                step++) {
-            boolean held = streak[step] > HOLD - WINDOW;
+        for (int step = firstStepAfter(fault); ; step++) {
+            boolean held = holdsFrom(step);
             if (held || step + streak[step] == windows) {
                 return at(step, fault, held);
             }
@@ -73,6 +71,21 @@ final class Goodput {
                 return at(step, fault, after(later.get()).seen());
             }
         }
+    }
+
+    /** Whether 10 s on end begin within the limit. Unlike {@link #after}, this allows nothing for a later fault. */
+    boolean provenInTime(Spell fault) {
+        return IntStream.range(firstStepAfter(fault), streak.length)
+                .takeWhile(step -> at(step, fault, true).tookUs() <= LIMIT_US)
+                .anyMatch(this::holdsFrom);
+    }
+
+    private int firstStepAfter(Spell fault) {
+        return (int) Math.min(Math.ceilDiv(Math.max(0, fault.overUs()), Timeline.STEP_US), streak.length - 1);
+    }
+
+    private boolean holdsFrom(int step) {
+        return streak[step] > HOLD - WINDOW;
     }
 
     /** The fault that began after the first good window from this step on, and that the first bad one saw. */

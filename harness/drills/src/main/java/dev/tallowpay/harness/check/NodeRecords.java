@@ -31,27 +31,26 @@ final class NodeRecords {
         run.drill()
                 .nodes()
                 .forEach((tier, count) -> IntStream.range(0, count).forEach(i -> inNoPart.add(tier + "-" + i)));
-        Set<String> unrecorded = new HashSet<>(inNoPart);
         for (Part part : run.parts()) {
             if (Files.exists(part.nodeSeal())) {
                 add(part, Json.read(part.nodeSeal(), NodeSeal.class));
             }
         }
-        intact.stream().map(WorkLog::nodeOf).forEach(unrecorded::remove);
-        unrecorded.removeAll(inNoPart);
-        lacking.addAll(unrecorded);
     }
 
     private void add(Part part, NodeSeal seal) throws IOException {
         seal.nodes().forEach(inNoPart::remove);
+        Set<String> unrecorded = new HashSet<>(seal.nodes());
         for (String name : seal.checksums().keySet()) {
             Path file = part.nodes().resolve(name);
+            unrecorded.remove(WorkLog.nodeOf(file));
             if (seal.matches(file)) {
                 intact.add(file);
             } else {
                 lacking.add(WorkLog.nodeOf(file));
             }
         }
+        lacking.addAll(unrecorded);
     }
 
     /** Why a whole machine's record, and so any fault that it inflicted, is unknown. */

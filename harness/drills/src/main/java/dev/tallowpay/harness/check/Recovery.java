@@ -21,7 +21,7 @@ final class Recovery {
 
     final List<FaultResult> results = new ArrayList<>();
 
-    /** What would be a breach, had the generator's stalls not been enough to explain it. */
+    /** What would be a breach, had the generator's stalls or a later fault not been enough to explain it. */
     final List<String> doubts = new ArrayList<>();
 
     private final List<String> broken = new ArrayList<>();
@@ -44,17 +44,19 @@ final class Recovery {
         }
         for (int i = 0; i < faults.size(); i++) {
             Spell fault = faults.get(i);
-            judge(fault, returns.get(i), Goodput.latest(asPlanned, fault));
+            if (!goodputs.isEmpty() && !goodputs.stream().allMatch(goodput -> goodput.provenInTime(fault))) {
+                explain(fault, returns.get(i), Goodput.latest(asPlanned, fault));
+            }
             judge(fault, refusals.get(i));
             results.add(costs.of(fault, returns.get(i), refusals.get(i)));
         }
     }
 
-    private void judge(Spell fault, Return back, Return asPlanned) {
+    /** Why the fault's recovery was not proven. */
+    private void explain(Spell fault, Return back, Return asPlanned) {
         if (back.seen() && back.tookUs() <= Goodput.LIMIT_US) {
-            return;
-        }
-        if (asPlanned.seen() && asPlanned.tookUs() <= Goodput.LIMIT_US) {
+            doubts.add(Finding.unjudged(fault.id(), NAME, "another fault came before goodput had held for 10 s"));
+        } else if (asPlanned.seen() && asPlanned.tookUs() <= Goodput.LIMIT_US) {
             doubts.add(Finding.doubt(fault.id(), NAME, "goodput dipped"));
         } else if (back.tookUs() > Goodput.LIMIT_US) {
             broken.add(String.format(

@@ -20,7 +20,7 @@ record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) 
                 whyNotAudited());
     }
 
-    Finding refusalFinal(Validity validity) {
+    Finding refusalFinal() {
         Finding refusals = finding(
                 Rule.REFUSAL_FINAL,
                 "nothing refused or not applied takes effect; a key in doubt can be closed within 15 s",
@@ -35,13 +35,12 @@ record Safety(RunRecord run, Tally tally, Breaches breaches, Evidence evidence) 
         if (slow == 0 || refusals.status() == Status.BROKEN) {
             return refusals;
         }
-        Finding closes = Finding.of(
+        return Finding.of(
                 refusals.name(),
                 false,
                 refusals.limit(),
                 String.format(Locale.ROOT, "%,d keys not closed in time; %s", slow, refusals.measured()),
                 evidence.lines(breaches.cases(Rule.TIMELY_CLOSE)));
-        return validity.againstTimings().map(closes::unproven).orElse(closes);
     }
 
     Finding rightAnswers() {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What went wrong with the run itself, as opposed to the cluster, and which findings that leaves unproven. */
@@ -47,11 +46,6 @@ final class Validity {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
-    }
-
-    /** Why the time that anything took may be the harness's doing: it could not send, or left a fault in force. */
-    Optional<String> againstTimings() {
-        return Stream.concat(ofLoad.stream(), ofFaults.stream()).findFirst();
     }
 
     /** A finding about traffic that was not the scenario's says nothing of the cluster, whichever way it fell. */

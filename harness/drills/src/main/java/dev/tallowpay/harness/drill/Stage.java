@@ -130,10 +130,17 @@ final class Stage implements AutoCloseable {
     @Override
     public void close() throws IOException {
         fleet.close();
+        fleet.enrol();
         NodeSeal.write(
-                part, fleet.cluster().localSlots().stream().map(Slot::name).toList());
+                part,
+                fleet.enrolled().stream()
+                        .filter(node -> !node.spare())
+                        .map(Slot::name)
+                        .distinct()
+                        .sorted()
+                        .toList());
         Path logs = Files.createDirectories(part.folder().resolve("logs"));
-        for (Slot node : fleet.cluster().localSlots()) {
+        for (Slot node : fleet.enrolled()) {
             Path log = fleet.cluster().logFile(node);
             if (Files.exists(log)) {
                 Files.move(log, logs.resolve(log.getFileName()));

@@ -22,6 +22,7 @@ final class Changes {
     static Evidence apply(Fleet fleet, Map<Tier, Integer> nodes, Lifetime lifetime, Consumer<String> notes)
             throws InterruptedException {
         Cluster cluster = fleet.cluster();
+        fleet.enrol();
         return run(
                 new Reshaping(cluster, cluster.topology().withNodes(nodes), Set.of(), notes)::run,
                 lifetime,

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -26,6 +27,7 @@ public final class Fleet implements AutoCloseable {
     private final Thread onExit = new Thread(this::killAll, "kill-nodes");
     private final Map<ProcessHandle, Integer> freezes = new HashMap<>();
     private final Map<Slot, Boolean> resized = new ConcurrentHashMap<>();
+    private final Set<Slot> enrolled = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     public Fleet(Cluster cluster, Function<Slot, Launch> launches) {
@@ -40,6 +42,16 @@ public final class Fleet implements AutoCloseable {
 
     public Cluster cluster() {
         return cluster;
+    }
+
+    /** Remembers the nodes that the cluster has now, which a change of shape may take away. */
+    public void enrol() {
+        enrolled.addAll(cluster.localSlots());
+    }
+
+    /** Every node that was ever enrolled. */
+    public Set<Slot> enrolled() {
+        return Set.copyOf(enrolled);
     }
 
     public Optional<ProcessHandle> process(Slot slot) {

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * What a part's nodes had recorded when the last of them stopped. A record that is lost or cut short looks like a
  * node that did less, so the checker reads only those that still match their seal.
  *
- * @param nodes all that the part was to run
+ * @param nodes all that the part was to run at any time, spares aside
  * @param checksums the CRC-32C of each record, by file name
  */
 public record NodeSeal(List<String> nodes, Map<String, Long> checksums) {

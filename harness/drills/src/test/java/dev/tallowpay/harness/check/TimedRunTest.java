@@ -136,6 +136,22 @@ class TimedRunTest {
     }
 
     @Test
+    void aProofThatTheNextFaultPutsOffBeyondTheLimitIsNoProof() throws IOException {
+        run.fault("second", 15, 27);
+        Report report = play(40, atS -> outageUntil(atS < 15 ? 9 : 27).accept(atS));
+        assertThat(report.promises()).containsEntry("recovery", Status.NOT_RUN);
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.voidCauses()).singleElement().asString().startsWith("stall: ");
+    }
+
+    @Test
+    void aProofThatBeginsWithinTheLimitCountsThoughAnotherFaultCameFirst() throws IOException {
+        run.fault("second", 15, 19);
+        Report report = play(40, atS -> outageUntil(atS < 15 ? 9 : 19).accept(atS));
+        assertThat(report.verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
     void aSecondFaultNeitherStopsTheClockNorResetsIt() throws IOException {
         run.fault("second", 19, 20);
         Report report = play(40, outageUntil(30));
@@ -441,6 +457,15 @@ class TimedRunTest {
     }
 
     @Test
+    void aNodeThatCameAndWentMustHaveLeftARecordToo() throws IOException {
+        run.size = Map.of("pricing", 1);
+        run.ownNodes = List.of("pricing-0", "pricing-1");
+        Report report = play(20, outageUntil(9));
+        assertThat(report.voidCauses()).singleElement().asString().endsWith("damaged for pricing-1");
+        assertThat(report.promises()).containsEntry("amplification", Status.NOT_RUN);
+    }
+
+    @Test
     void aMissingMachineTakesItsFaultsWithIt() throws IOException {
         run.size = Map.of("pricing", 1, "ledger", 1);
         run.ownNodes = List.of("pricing-0");
@@ -451,14 +476,22 @@ class TimedRunTest {
     }
 
     @Test
-    void aGeneratorThatCouldNotSendIsBlamedForAllButWrongAnswers() throws IOException {
+    void aSlowCloseFailsEvenAVoidRun() throws IOException {
         run.shortage = "the generator ran out of file descriptors";
         run.closed(run.checkout(6, Planted.silence()), 10, 40, Said.NOT_APPLIED, -1);
+        Report report = play(40, outageUntil(30));
+        assertThat(report.verdict()).isEqualTo(Verdict.FAIL);
+        assertThat(Planted.broken(report)).containsExactly("refusal_final");
+    }
+
+    @Test
+    void aGeneratorThatCouldNotSendIsBlamedForAllButWrongAnswers() throws IOException {
+        run.shortage = "the generator ran out of file descriptors";
         Report report = play(40, outageUntil(30));
         assertThat(report.verdict()).isEqualTo(Verdict.VOID);
         assertThat(report.voidCauses()).containsExactly(run.shortage);
         assertThat(report.promises().values())
-                .containsExactly(Status.HELD, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN);
+                .containsExactly(Status.HELD, Status.HELD, Status.NOT_RUN, Status.NOT_RUN, Status.NOT_RUN);
 
         run.checkout(1, charged(++orders));
         assertThat(run.check().verdict()).as("with a lost write").isEqualTo(Verdict.FAIL);

@@ -6,4 +6,10 @@
 
 **Cause.** `Reshaping.run` needs a majority, even for a change of nothing, before `Steps` starts the local nodes.
 
-**Still open.** No fix has been tried. Release 0.4.0 does not have it. The fix that brought it stays, since the bug that it cured lost writes. `harness/finds/seats-apply-does-not-start-own-stores/run` shows it.
+**Fix.** A host's votes are files in its folder, so the command casts them itself if a majority needs them and no node of its host answers (`Canvass`). It does so only in a folder that
+has run one of those seats, on a machine that has their address. A fresh copy that is to take over the host's name has no vote.
+
+**Test.** `StoreHostTest.applyStartsTheReplicasOfItsOwnMachine`, which failed before.
+
+**Cost.** None. Considered and dropped: starting the nodes before the vote. They would have had the old settings, so replicas that had run out of heap would
+die again before `apply` could give them more. A refused `apply` would also have started nodes.

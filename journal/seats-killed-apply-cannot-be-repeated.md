@@ -6,4 +6,10 @@
 
 **Cause.** `Canvass.nodesOf` lets only nodes at the address of a host's first seat vote, and that node was down. `Agreement.attempt` also allows an empty electorate.
 
-**Still open.** No fix has been tried. Release 0.4.0 does not have it. The fix that brought it stays, since the bug that it cured lost writes. `harness/finds/seats-killed-apply-cannot-be-repeated/run` shows it.
+**Fix.** A voter is a host's name together with an address (`Voter`), and has the votes of the seats at that address. If the name is passing to a new machine, those are two
+folders, and each casts its own votes. If one folder has both addresses, it casts both, as a folder that plays several hosts always has.
+`--without` counts only if somebody is left to ask, and is no longer advised when the silent hosts have every replica.
+
+**Tests.** `StoreHostTest.anApplyThatEndsWithTheReplicasAtTwoAddressesCanBeRepeated`, which failed before, and `AgreementTest.anOperatorsWordNeverLeavesNobodyToAsk`.
+
+**Cost.** None. Considered and dropped: letting any node of the name vote. Two machines would then be one acceptor with two memories.

@@ -53,18 +53,14 @@ final class Agreement {
     }
 
     /** @param hosts puts a motion to the base's electorate, and returns the votes of those that answer */
-    Outcome attempt(ClusterMap base, Function<Motion, Map<String, Vote>> hosts) {
+    Outcome attempt(ClusterMap base, Function<Motion, Map<Voter, Vote>> hosts) {
         if (base.equals(proposed)) {
             return new Made(base);
         }
         int version = base.version() + 1;
-        Map<String, Vote> looks = hosts.apply(Motion.look(version));
+        Map<Voter, Vote> looks = hosts.apply(Motion.look(version));
         Electorate all = Electorate.of(base);
-        Electorate voters = all.isMajority(looks.keySet())
-                ? all
-                : all.without(Set.copyOf(all.hostsBut(looks.keySet()).stream()
-                        .filter(gone::contains)
-                        .toList()));
+        Electorate voters = all.given(looks.keySet(), gone);
         long highest = looks.values().stream().mapToLong(Vote::highest).max().orElse(0);
         Optional<Outcome> obstacle = obstacle(base, voters, looks, highest);
         if (obstacle.isPresent()) {
@@ -77,7 +73,7 @@ final class Agreement {
 
         // The lower half tells this command's ballot from another's of the same round.
         long ballot = ((highest >> Integer.SIZE) + 1) << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
-        Map<String, Vote> promises = hosts.apply(new Motion(version, ballot, Optional.empty()));
+        Map<Voter, Vote> promises = hosts.apply(new Motion(version, ballot, Optional.empty()));
         obstacle = obstacle(base, voters, promises, ballot);
         if (obstacle.isPresent()) {
             return obstacle.get();
@@ -95,12 +91,11 @@ final class Agreement {
                 .orElseGet(() -> proposal.equals(proposed) ? new Made(proposal) : new Overtaken(proposal));
     }
 
-    private static Optional<Outcome> obstacle(
-            ClusterMap base, Electorate voters, Map<String, Vote> votes, long ballot) {
+    private static Optional<Outcome> obstacle(ClusterMap base, Electorate voters, Map<Voter, Vote> votes, long ballot) {
         Optional<Outcome> rival = votes.entrySet().stream()
                 .filter(vote -> vote.getValue().held().isRivalOf(base))
                 .findFirst()
-                .map(vote -> new Rival(vote.getKey()));
+                .map(vote -> new Rival(vote.getKey().host()));
         Optional<Outcome> later = votes.values().stream()
                 .map(Vote::held)
                 .filter(held -> held.follows(base))
@@ -110,9 +105,9 @@ final class Agreement {
             return rival.or(() -> later);
         }
         if (!voters.isMajority(votes.keySet())) {
-            return Optional.of(new NoMajority(voters.hostsBut(votes.keySet())));
+            return Optional.of(new NoMajority(Voter.names(voters.hostsBut(votes.keySet()))));
         }
-        Set<String> inFavour = votes.entrySet().stream()
+        Set<Voter> inFavour = votes.entrySet().stream()
                 .filter(vote -> vote.getValue().highest() <= ballot)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
@@ -120,7 +115,7 @@ final class Agreement {
     }
 
     /** It may have been decided already, by a command that did not live to say so. */
-    private static Optional<ClusterMap> lastAccepted(Map<String, Vote> votes) {
+    private static Optional<ClusterMap> lastAccepted(Map<Voter, Vote> votes) {
         return votes.values().stream()
                 .max(Comparator.comparingLong(Vote::acceptedIn))
                 .flatMap(Vote::accepted);

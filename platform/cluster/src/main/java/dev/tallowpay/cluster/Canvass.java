@@ -2,22 +2,27 @@ package dev.tallowpay.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tallowpay.node.map.BallotBox;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Motion;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Vote;
 import dev.tallowpay.rpc.ConsoleClient;
-import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Collects the votes of a map's hosts. Any node can speak for its host, since they all use the same folder. */
+/**
+ * Collects the votes of a map's hosts. Any node can speak for its host, since they all use the same folder. So can the
+ * command, for the host that it runs on.
+ */
 final class Canvass {
     private static final Duration TO_LOOK = Duration.ofSeconds(1);
 
@@ -26,7 +31,10 @@ final class Canvass {
 
     private final Cluster cluster;
     private final Consoles consoles;
-    private final Map<String, Posting> speakers = new HashMap<>();
+    private final Map<Voter, Posting> speakers = new HashMap<>();
+
+    /** Those of this folder's hosts that a majority needs, and on which no node answers. */
+    private List<Voter> spokenFor = List.of();
 
     Canvass(Cluster cluster, Consoles consoles) {
         this.cluster = cluster;
@@ -34,9 +42,11 @@ final class Canvass {
     }
 
     /** A look finds a node that answers on each host, as far as a majority needs them. Other motions go to those. */
-    Map<String, Vote> put(ClusterMap base, Motion motion) {
+    Map<Voter, Vote> put(ClusterMap base, Motion motion) {
         if (!motion.isLook()) {
-            return ask(List.copyOf(speakers.values()), motion);
+            Map<Voter, Vote> votes = ask(List.copyOf(speakers.values()), motion);
+            votes.putAll(castHere(spokenFor, motion));
+            return votes;
         }
         Electorate electorate = Electorate.of(base);
         List<Posting> first = electorate.hosts().stream()
@@ -47,7 +57,7 @@ final class Canvass {
                         .orElseThrow())
                 .toList();
         speakers.clear();
-        Map<String, Vote> votes = ask(first, motion);
+        Map<Voter, Vote> votes = ask(first, motion);
         if (!electorate.isMajority(votes.keySet())) {
             votes.putAll(ask(
                     electorate.hostsBut(votes.keySet()).stream()
@@ -55,6 +65,12 @@ final class Canvass {
                             .toList(),
                     motion));
         }
+        spokenFor = electorate.isMajority(votes.keySet())
+                ? List.of()
+                : electorate.hostsBut(votes.keySet()).stream()
+                        .filter(host -> nodesOf(base, host).anyMatch(cluster::keepsSeat))
+                        .toList();
+        votes.putAll(castHere(spokenFor, motion));
         return votes;
     }
 
@@ -63,26 +79,30 @@ final class Canvass {
         return speakers.values().stream().map(cluster::slot).toList();
     }
 
-    /** Of a name that is passing to a new machine, only the machine that has the first of its seats. */
-    private static Stream<Posting> nodesOf(ClusterMap map, String host) {
-        List<Posting> nodes =
-                map.inForce().stream().filter(node -> node.host().equals(host)).toList();
-        String address = nodes.stream()
-                .filter(node -> node.tier() == Tier.STORE)
-                .findFirst()
-                .orElseThrow()
-                .address();
-        return nodes.reversed().stream().filter(node -> node.address().equals(address));
+    private static Stream<Posting> nodesOf(ClusterMap map, Voter host) {
+        return map.inForce().reversed().stream().filter(host::has);
     }
 
-    private Map<String, Vote> ask(List<Posting> nodes, Motion motion) {
+    private Map<Voter, Vote> castHere(Collection<Voter> hosts, Motion motion) {
+        if (hosts.isEmpty()) {
+            return Map.of();
+        }
+        try {
+            Vote vote = new BallotBox(new Folder(cluster.dir()).maps()).cast(motion);
+            return hosts.stream().collect(Collectors.toMap(host -> host, _ -> vote));
+        } catch (IOException cannotVote) {
+            return Map.of();
+        }
+    }
+
+    private Map<Voter, Vote> ask(List<Posting> nodes, Motion motion) {
         List<Optional<Vote>> answers = Consoles.each(nodes, node -> ask(node, motion));
-        Map<String, Vote> votes = new TreeMap<>();
+        Map<Voter, Vote> votes = new LinkedHashMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             Posting node = nodes.get(index);
             answers.get(index).ifPresent(vote -> {
-                speakers.put(node.host(), node);
-                votes.put(node.host(), vote);
+                speakers.put(Voter.of(node), node);
+                votes.put(Voter.of(node), vote);
             });
         }
         return votes;

@@ -399,6 +399,11 @@ public final class Cluster {
         return List.copyOf(byName.values());
     }
 
+    /** Whether this folder is the very one that a replica runs from, and not one that is to take over its host's name. */
+    boolean keepsSeat(Posting node) {
+        return isLocal(node) && ownHosts.has(node.address()) && Files.exists(folder.seat(slot(node)));
+    }
+
     public boolean isLocal(Slot slot) {
         return isLocal(slot.posting());
     }

@@ -113,10 +113,10 @@ public final class Directory {
     public Optional<String> lackOfMajority() {
         ClusterMap map = cluster.map();
         Electorate electorate = Electorate.of(map);
-        Set<String> answering = canvass.put(map, Motion.look(map.version() + 1)).keySet();
+        Set<Voter> answering = canvass.put(map, Motion.look(map.version() + 1)).keySet();
         return electorate.isMajority(answering)
                 ? Optional.empty()
-                : Optional.of(minority(electorate.hostsBut(answering)));
+                : Optional.of(minority(Voter.names(electorate.hostsBut(answering))));
     }
 
     /** If some node holds a map of another history than this folder's: where, and the way on. */
@@ -152,7 +152,13 @@ public final class Directory {
         Consoles.each(slots, slot -> exchange(slot, map));
     }
 
-    private static String minority(List<String> silent) {
+    private String minority(List<String> silent) {
+        List<Voter> hosts = Electorate.of(cluster.map()).hosts();
+        if (hosts.size() == silent.size() && silent.containsAll(Voter.names(hosts))) {
+            return ("A change needs the hosts that have most of the store's replicas, and no node answers on %s, which"
+                            + " have them all. Mend the network, or run 'up' there. If their data is lost, restore a backup.")
+                    .formatted(String.join(", ", silent));
+        }
         return ("A change needs the hosts that have most of the store's replicas, and no node answers on %s. They may be"
                         + " serving beyond a cut in the network: mend it, or start their nodes.%nOnly if those machines are"
                         + " switched off, and stay so until the command has ended, give 'replace' or 'apply' the option"
@@ -174,7 +180,7 @@ public final class Directory {
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(LONGEST_PAUSE.toNanos()));
     }
 
-    /** Nodes first, for they would not hear of a map that only this folder has. */
+    /** Nodes first, for those that run would not hear of a map that only this folder has. */
     private void publish(ClusterMap map) {
         Consoles.each(canvass.speakers(), slot -> exchange(slot, Optional.of(map)));
         keep(map);

@@ -1,7 +1,6 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.map.ClusterMap;
-import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Tier;
 import java.util.List;
 import java.util.Set;
@@ -12,27 +11,30 @@ import java.util.Set;
  *
  * @param seats the host of each
  */
-record Electorate(List<String> seats) {
+record Electorate(List<Voter> seats) {
     static Electorate of(ClusterMap map) {
-        return new Electorate(
-                map.inForce(Tier.STORE).stream().map(Posting::host).toList());
+        return new Electorate(map.inForce(Tier.STORE).stream().map(Voter::of).toList());
     }
 
-    List<String> hosts() {
+    List<Voter> hosts() {
         return seats.stream().distinct().toList();
     }
 
-    List<String> hostsBut(Set<String> others) {
-        return without(others).hosts();
+    List<Voter> hostsBut(Set<Voter> others) {
+        return seats.stream().distinct().filter(host -> !others.contains(host)).toList();
     }
 
-    Electorate without(Set<String> gone) {
-        return new Electorate(
-                seats.stream().filter(host -> !gone.contains(host)).toList());
+    /** Those who decide, if only these answer and an operator says that the named hosts are gone. Never nobody. */
+    Electorate given(Set<Voter> answering, Set<String> gone) {
+        return isMajority(answering) || answering.isEmpty()
+                ? this
+                : new Electorate(seats.stream()
+                        .filter(seat -> answering.contains(seat) || !gone.contains(seat.host()))
+                        .toList());
     }
 
     /** Of two halves, that with the first seat is the majority. */
-    boolean isMajority(Set<String> hosts) {
+    boolean isMajority(Set<Voter> hosts) {
         long twice = 2 * seats.stream().filter(hosts::contains).count();
         return twice > seats.size() || (twice > 0 && twice == seats.size() && hosts.contains(seats.getFirst()));
     }

@@ -40,7 +40,7 @@ final class OwnHosts {
         return name.map(node.host()::equals).orElse(true);
     }
 
-    private boolean has(String address) {
+    boolean has(String address) {
         return ownAddresses.computeIfAbsent(address, OwnHosts::canListenOn);
     }
 

@@ -16,11 +16,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +65,12 @@ class AgreementTest {
     void anOperatorsWordCountsOnlyWhereItIsNeeded() {
         assertThat(attempt(reseat(1, "a"), Set.of("b"), "a")).isInstanceOf(Agreement.Made.class);
         assertThat(attempt(reseat(0, "c"), Set.of("b"), "c")).isEqualTo(new Agreement.NoMajority(List.of("a")));
+    }
+
+    @Test
+    void anOperatorsWordNeverLeavesNobodyToAsk() {
+        assertThat(attempt(reseat(1, "d"), Set.of("a", "b", "c")))
+                .isEqualTo(new Agreement.NoMajority(List.of("a", "b", "c")));
     }
 
     @Test
@@ -126,8 +132,8 @@ class AgreementTest {
                 .held();
         Agreement.Outcome outcome = new Agreement(reseat(random.nextInt(3), home), Set.of(), random)
                 .attempt(base, motion -> {
-                    Map<String, Vote> votes = new TreeMap<>();
-                    for (String host : Electorate.of(base).hosts()) {
+                    Map<Voter, Vote> votes = new LinkedHashMap<>();
+                    for (String host : Voter.names(Electorate.of(base).hosts())) {
                         if (depth < DEEPEST_INTERRUPTION && random.nextInt(6) == 0) {
                             runCommand(depth + 1);
                         }
@@ -168,11 +174,13 @@ class AgreementTest {
         return new Host(name, "192.0.2." + (HOSTS.indexOf(name) + 1), Host.LOCAL.tiers());
     }
 
-    private Map<String, Vote> votes(Collection<String> hosts, Motion motion) {
+    private Map<Voter, Vote> votes(Collection<String> hosts, Motion motion) {
         try {
-            Map<String, Vote> votes = new TreeMap<>();
+            Map<Voter, Vote> votes = new LinkedHashMap<>();
             for (String host : hosts) {
-                votes.put(host, new BallotBox(new MapFolder(dir.resolve(host))).cast(motion));
+                votes.put(
+                        new Voter(host, host(host).address()),
+                        new BallotBox(new MapFolder(dir.resolve(host))).cast(motion));
             }
             return votes;
         } catch (IOException e) {

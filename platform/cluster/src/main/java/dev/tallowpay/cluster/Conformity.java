@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.files.RotatingKey;
 import dev.tallowpay.node.KeyPrints;
 import dev.tallowpay.node.Terms;
+import dev.tallowpay.node.TokenKeyStanding;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -66,6 +67,18 @@ public final class Conformity {
         }
     }
 
+    /** Whether this host uses no token key, and may have been left with an old one by release 0.4.0. */
+    boolean tokenKeyInDoubt() {
+        try {
+            return cluster.localSlots().stream().noneMatch(slot -> slot.tier() == Tier.GATEWAY)
+                    && TokenKeyStanding.read(folder.tokenKey())
+                            .filter(standing -> standing.vouchesFor(tokenKeys()))
+                            .isEmpty();
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + folder.dir(), e);
+        }
+    }
+
     private List<Finding> findings() {
         List<Slot> witnesses = witnesses();
         if (witnesses.isEmpty()) {
@@ -99,7 +112,10 @@ public final class Conformity {
     private List<Finding> compare(Slot witness, JsonNode theirs) {
         List<Finding> findings =
                 new ArrayList<>(List.of(new Finding(witness, CERTIFICATES, ""), new Finding(witness, LINK_KEY, "")));
-        if (theirs.has(TOKEN_KEY)) {
+        if (theirs.has(TOKEN_KEY)
+                && (witness.tier() == Tier.GATEWAY
+                        || !theirs.path(TOKEN_KEY + ".in_doubt").asBoolean())
+                && !tokenKeyInDoubt()) {
             boolean accepted = tokenKeys()
                     .fit(
                             List.of(theirs.get(TOKEN_KEY).asText().split(" ", -1)),

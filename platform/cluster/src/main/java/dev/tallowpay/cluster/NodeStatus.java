@@ -36,6 +36,10 @@ public record NodeStatus(Slot slot, OptionalLong pid, State state, JsonNode fact
 
     /** Whether this is a store replica that leads its group. */
     public boolean leader() {
+        return leads(facts);
+    }
+
+    static boolean leads(JsonNode facts) {
         return facts.path("role").asText().equals("leader");
     }
 

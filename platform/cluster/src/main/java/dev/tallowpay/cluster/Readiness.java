@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 
 /** Waits for a cluster to take writes, and says what is in the way if it does not. */
 final class Readiness {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int GATEWAYS_AT_ONCE = 32;
     private static final int PAUSES_BETWEEN_COMPARISONS = 20;
@@ -114,14 +115,16 @@ final class Readiness {
     private record Obstacle(Slot gateway, String description) {}
 
     /** Goes on from the shard that the gateway last failed to reach: a first call down any path may be refused. */
-    private static Optional<Obstacle> probe(
-            ApiClient api, Slot gateway, List<String> callers, Map<Slot, Integer> reached) {
+    private Optional<Obstacle> probe(ApiClient api, Slot gateway, List<String> callers, Map<Slot, Integer> reached) {
         for (int shard = reached.getOrDefault(gateway, 0); shard < callers.size(); shard++) {
             reached.put(gateway, shard);
             try {
                 // A question that was once refused counts as a retry, and an idle gateway admits few of those.
                 String lookUp = "GET /v1/keys/" + UUID.randomUUID();
                 HttpResponse<String> answer = api.send(gateway, callers.get(shard), lookUp, "");
+                if (answer.statusCode() == 401 && new Conformity(cluster).tokenKeyInDoubt()) {
+                    return leaderless().map(group -> new Obstacle(gateway, "store group " + group + " has no leader"));
+                }
                 // A group that has lost history has been reached, and is named later.
                 if (answer.statusCode() != 200 && !answer.body().contains("history_lost")) {
                     return Optional.of(new Obstacle(
@@ -133,6 +136,25 @@ final class Readiness {
             }
         }
         return Optional.empty();
+    }
+
+    /** What a host can find out without a token. */
+    private Optional<Integer> leaderless() {
+        Consoles consoles = new Consoles(cluster);
+        List<Slot> stores = cluster.slots(Tier.STORE);
+        List<Integer> led = Consoles.each(stores, store -> leads(consoles, store) ? store.group() : -1);
+        return stores.stream()
+                .map(Slot::group)
+                .filter(group -> !led.contains(group))
+                .findFirst();
+    }
+
+    private static boolean leads(Consoles consoles, Slot store) {
+        try {
+            return NodeStatus.leads(consoles.ask(store, PATIENCE, "status"));
+        } catch (IOException silent) {
+            return false;
+        }
     }
 
     private List<String> oneCallerForEachShard() {

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,8 +29,8 @@ public final class Rotation {
         LINK
     }
 
-    /** The fingerprints of the keys that a node accepts, if it answered. */
-    private record Holder(Slot slot, Optional<List<String>> keys) {}
+    /** The fingerprints of the keys that a node accepts, if it said. Of release 0.4.0, only a gateway names token keys. */
+    private record Holder(Slot slot, boolean answered, Optional<List<String>> keys) {}
 
     private final Cluster cluster;
     private final Folder folder;
@@ -133,18 +134,26 @@ public final class Rotation {
 
     /**
      * A node that is down reads its host's files when it starts. On another host, a neighbour must vouch for those. A spare
-     * may have none, and is refused at its start if its host has missed the key.
+     * may have none, and is refused at its start if its host has missed the key. A replica uses no token key, but a gateway
+     * needs two of a group to know its own.
      */
-    private boolean matters(Slot silent, List<Holder> asked) {
-        if (!uses.test(silent)) {
-            return false;
+    private boolean matters(Slot slot, List<Holder> asked) {
+        if (uses.test(slot)) {
+            return cluster.isLocal(slot) ? cluster.pid(slot).isPresent() : !slot.spare() && !isHeardOf(slot, asked);
         }
-        return cluster.isLocal(silent)
-                ? cluster.pid(silent).isPresent()
-                : !silent.spare()
-                        && asked.stream()
-                                .noneMatch(other -> other.keys().isPresent()
-                                        && other.slot().host().equals(silent.host()));
+        return slot.tier() == Tier.STORE
+                && !isHeardOf(slot, asked)
+                && cluster.slots(Tier.STORE).stream()
+                                .filter(replica -> replica.group() == slot.group() && !isHeardOf(replica, asked))
+                                .count()
+                        > Roster.REPLICAS / 2;
+    }
+
+    private boolean isHeardOf(Slot slot, List<Holder> asked) {
+        return cluster.isLocal(slot)
+                || asked.stream()
+                        .anyMatch(
+                                other -> other.answered() && other.slot().host().equals(slot.host()));
     }
 
     private Holder ask(Consoles consoles, Slot slot) {
@@ -152,11 +161,12 @@ public final class Rotation {
         try {
             return new Holder(
                     slot,
+                    true,
                     Optional.ofNullable(
                                     consoles.ask(slot, PATIENCE, "membership").get(name))
                             .map(keys -> List.of(keys.asText().split(" ", -1))));
         } catch (IOException silent) {
-            return new Holder(slot, Optional.empty());
+            return new Holder(slot, false, Optional.empty());
         }
     }
 

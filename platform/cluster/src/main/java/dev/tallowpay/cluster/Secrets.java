@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.TokenKeyStanding;
 import dev.tallowpay.overload.Hmac;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,15 @@ final class Secrets {
             }
         }
         complete(folder);
+    }
+
+    /** For a new cluster, whose hosts all get this folder's token key. */
+    static void noteShared(Folder folder) {
+        try {
+            TokenKeyStanding.SHARED.write(folder.tokenKey());
+        } catch (IOException e) {
+            throw new ClusterException("cannot write to " + folder.dir(), e);
+        }
     }
 
     /** Checks the keys, and stores the salt. */

@@ -19,6 +19,9 @@ final class Setup {
                 founding.issue(map);
             }
             Secrets.provide(folder, processes);
+            if (isNew) {
+                Secrets.noteShared(folder);
+            }
             StoreSeats.clusterId(folder);
             if (topology.tls() && isTurnedOnAtEachHost(folder, topology)) {
                 Certificates.provide(folder, topology, Secrets.authoritySeed(folder));

@@ -61,16 +61,32 @@ class KeyRotationTest {
 
     @Test
     void anotherHostsSpareIsNotWaitedFor() throws IOException {
-        Path file = Files.writeString(dir.resolve("t.yaml"), """
+        rotationOnHostA("""
                 {gateway: {nodes: 1, spare: 1}, pricing: 1, ledger: 1, store: 3,
                  hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway]}}}
-                """);
-        Cluster a = Cluster.init(dir, Topology.load(file.toString())).onHost("a");
-        choose(SECOND);
-
-        new Rotation(a, Rotation.Key.TOKEN).rotate();
+                """).rotate();
 
         assertThat(dir.resolve("token.key")).hasContent(SECOND);
+    }
+
+    @Test
+    void aSilentHostWithMostOfAGroupIsWaitedFor() throws IOException {
+        Rotation rotation = rotationOnHostA("""
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, hosts: {
+                  a: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, b: {address: 127.0.0.3, tiers: [store]}}}
+                """);
+        String first = Files.readString(dir.resolve("token.key"));
+
+        assertThatThrownBy(rotation::rotate).hasMessageContaining("[store-0, store-1, store-2] have not confirmed");
+
+        assertThat(dir.resolve("token.key")).hasContent(first);
+    }
+
+    private Rotation rotationOnHostA(String topology) throws IOException {
+        Path file = Files.writeString(dir.resolve("t.yaml"), topology);
+        Cluster a = Cluster.init(dir, Topology.load(file.toString())).onHost("a");
+        choose(SECOND);
+        return new Rotation(a, Rotation.Key.TOKEN);
     }
 
     private void choose(String key) throws IOException {

@@ -4,6 +4,7 @@ import dev.tallowpay.files.RotatingKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The fingerprints of a host's keys of one kind.
@@ -26,5 +27,10 @@ public record KeyPrints(String current, List<String> accepted, String outgoing) 
     public boolean fit(List<String> theirs, String theirOutgoing) {
         return theirs.contains(current)
                 && accepted.stream().anyMatch(key -> theirs.contains(key) && !key.equals(theirOutgoing));
+    }
+
+    KeyPrints replacing(String key, String other) {
+        UnaryOperator<String> swap = print -> print.equals(key) ? other : print;
+        return new KeyPrints(swap.apply(current), accepted.stream().map(swap).toList(), swap.apply(outgoing));
     }
 }

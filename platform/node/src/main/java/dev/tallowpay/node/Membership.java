@@ -1,20 +1,25 @@
 package dev.tallowpay.node;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.gateway.auth.TokenKeys;
+import dev.tallowpay.node.TokenKeyCheck.Opinion;
+import dev.tallowpay.node.TokenKeyCheck.Question;
 import dev.tallowpay.rpc.Credentials;
+import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The secrets and terms that make this node one of its cluster. Only a gateway uses the token keys; the other
  * nodes say which ones their host has. */
@@ -27,14 +32,24 @@ public final class Membership {
     private final KeyWatch linkKeys;
     private final KeyWatch tokenKeys;
     private final Path founding;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("keys").daemon().factory());
+    private final Peer self;
+    private final TokenKeyWitness witness;
+    private final TokenKeyCheck check;
+    private volatile Supplier<Roster> rosters;
     private volatile boolean founded;
 
-    Membership(NodeConfig config, Roster roster) throws IOException {
+    Membership(NodeConfig config, Peer self, Roster roster) throws IOException {
         salt = Files.readAllBytes(config.salt());
         terms = Terms.of(config.openingCredit(), roster.slots().foundingShards(), salt);
         linkKeys = new KeyWatch(new RotatingKey(config.linkSecret()));
         tokenKeys = new KeyWatch(new RotatingKey(config.tokenKey()));
         founding = config.linkSecret().resolveSibling(FOUNDING);
+        this.self = self;
+        rosters = () -> roster;
+        witness = new TokenKeyWitness(config.tokenKey(), tokenKeys::prints, this::hostHasGateway, thread);
+        check = new TokenKeyCheck(() -> rosters.get(), linkKeys, config.tls());
     }
 
     /** For the hashes that nodes compare, and that callers must not predict. It is never rotated. */
@@ -46,14 +61,13 @@ public final class Membership {
         return new Credentials(linkKeys.get(), terms.toString());
     }
 
-    Supplier<List<byte[]>> tokenKeys() {
-        return tokenKeys;
+    TokenKeys tokenKeys() {
+        return new TokenKeys(tokenKeys, check::passed, salt);
     }
 
     /** On a thread of its own, because the loop must never wait for a disk. */
     void followRotations(RpcNode rpc) {
-        ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("keys").daemon().factory());
+        rosters = rpc::roster;
         linkKeys.follow(thread, rpc::holdKeys);
         tokenKeys.follow(thread, _ -> {});
         var _ = thread.scheduleWithFixedDelay(
@@ -61,23 +75,42 @@ public final class Membership {
     }
 
     /** For a gateway. It ends the process if the store's hosts have another token key. */
-    TokenKeyCheck checkTokenKey(RpcNode rpc, NodeConfig.@Nullable Tls tls) {
-        return TokenKeyCheck.start(rpc, tokenKeys::prints, linkKeys, tls);
+    TokenKeyCheck checkTokenKey() {
+        check.start(self, tokenKeys::prints);
+        return check;
     }
 
     /** The console's command. With more words it is a gateway's {@link TokenKeyCheck}. */
-    byte[] answer(List<String> words) {
-        return words.isEmpty() ? JsonLine.of(describe()) : TokenKeyCheck.judge(words, tokenKeys.prints());
+    CompletableFuture<byte[]> answer(List<String> words) {
+        if (words.isEmpty()) {
+            return CompletableFuture.completedFuture(JsonLine.of(describe()));
+        }
+        Question question = Question.of(words);
+        return self.tier() == Tier.STORE
+                ? CompletableFuture.completedFuture(
+                        (witness.admits(question.keys()) ? Opinion.SAME : Opinion.ANOTHER).bytes())
+                : check.relay(question).thenApply(Opinion::bytes);
     }
 
     /** What an operator's command compares with its own folder. */
     private Map<String, Object> describe() {
         KeyPrints token = tokenKeys.prints();
         return Map.of(
-                "terms", terms,
-                "founded", founded,
-                "link.key", String.join(" ", linkKeys.prints().accepted()),
-                "token.key", String.join(" ", token.accepted()),
-                "token.key.previous", token.outgoing());
+                "terms",
+                terms,
+                "founded",
+                founded,
+                "link.key",
+                String.join(" ", linkKeys.prints().accepted()),
+                "token.key",
+                String.join(" ", token.accepted()),
+                "token.key.previous",
+                token.outgoing(),
+                "token.key.in_doubt",
+                !witness.vouches());
+    }
+
+    private boolean hostHasGateway() {
+        return rosters.get().tier(Tier.GATEWAY).stream().anyMatch(self::sharesMachineWith);
     }
 }

@@ -5,7 +5,6 @@ import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.RateFile;
-import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.node.map.MapFolder;
@@ -56,7 +55,7 @@ final class RunningNode {
         MapFollower map = new MapFollower(new MapFolder(config.maps()), config.posting());
         Roster roster = map.firstRoster();
         Peer self = map.self();
-        Membership membership = new Membership(config, roster);
+        Membership membership = new Membership(config, self, roster);
         NodeConfig.Tls tls = config.tls();
         SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
         Function<Node, Role> tier = tierCode(config, membership, self, publicTls, assembly);
@@ -83,7 +82,7 @@ final class RunningNode {
             }
         }
         if (config.tier() == Tier.GATEWAY) {
-            TokenKeyCheck tokenKey = membership.checkTokenKey(rpc, tls);
+            TokenKeyCheck tokenKey = membership.checkTokenKey();
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
             LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");
@@ -98,7 +97,7 @@ final class RunningNode {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
             case "map" -> map.answer(rpc, words.subList(1, words.size()));
             case "vote" -> map.vote(words.subList(1, words.size()));
-            case "membership" -> CompletableFuture.completedFuture(membership.answer(words.subList(1, words.size())));
+            case "membership" -> membership.answer(words.subList(1, words.size()));
             default -> role.console().answer(words);
         });
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");
@@ -121,7 +120,7 @@ final class RunningNode {
                         new InetSocketAddress(
                                 self.address().getAddress(),
                                 config.posting().ports().http()),
-                        new TokenKeys(membership.tokenKeys(), membership.salt()),
+                        membership.tokenKeys(),
                         publicTls);
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> {

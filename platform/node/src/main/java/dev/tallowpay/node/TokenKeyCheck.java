@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
-import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -25,38 +23,89 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a gateway from serving with a token key that is not the cluster's. The cluster's is the one that the hosts of two
- * replicas of a store group have, since no write is made without two. A gateway does not wait for a store that is down,
- * for it has callers to refuse meanwhile; it asks until it has heard.
+ * replicas of a store group know, since no write is made without two. A gateway does not wait for a store that is down,
+ * for it has callers to refuse meanwhile; it judges no token until it has heard. It also asks through the pricing tier, so
+ * its question gets to the store whenever a request would.
  */
 final class TokenKeyCheck {
-    private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration PAUSE_DURING_UPGRADE = Duration.ofSeconds(5);
     private static final int MAJORITY = Roster.REPLICAS / 2 + 1;
     private static final int EXIT_BAD_INPUT = 2;
-    private static final String ANOTHER_KEY = "another key";
+    private static final System.Logger LOG = System.getLogger(TokenKeyCheck.class.getName());
 
     enum Opinion {
         SAME,
         ANOTHER,
-        NONE
+        /** A node of release 0.4.0 answers with something else. */
+        CANNOT_TELL,
+        SILENT;
+
+        byte[] bytes() {
+            return name().getBytes(UTF_8);
+        }
+
+        static Opinion of(byte[] answer) {
+            return Stream.of(values())
+                    .filter(opinion -> opinion.name().equals(new String(answer, UTF_8)))
+                    .findAny()
+                    .orElse(CANNOT_TELL);
+        }
+
+        static Opinion ofGroup(List<Opinion> replicas) {
+            int same = Collections.frequency(replicas, SAME);
+            if (Collections.frequency(replicas, ANOTHER) >= MAJORITY) {
+                return ANOTHER;
+            }
+            if (same >= MAJORITY) {
+                return SAME;
+            }
+            return same + Collections.frequency(replicas, CANNOT_TELL) >= MAJORITY ? CANNOT_TELL : SILENT;
+        }
     }
 
-    private final CompletableFuture<Boolean> asked = new CompletableFuture<>();
-
-    private TokenKeyCheck() {}
-
-    static TokenKeyCheck start(
-            RpcNode rpc, Supplier<KeyPrints> own, Supplier<List<byte[]>> linkKeys, NodeConfig.@Nullable Tls tls) {
-        TokenKeyCheck check = new TokenKeyCheck();
-        if (rpc.roster().tier(Tier.STORE).stream().allMatch(rpc.self()::sharesMachineWith)) {
-            check.asked.complete(true);
-        } else {
-            Thread.ofPlatform().name("token-key").daemon().start(() -> {
-                SSLContext links = tls == null ? null : context(tls);
-                check.run(rpc::roster, replica -> ask(replica, own.get(), linkKeys.get(), links));
-            });
+    /** Whether a gateway's keys are those of a group's hosts. */
+    record Question(int group, KeyPrints keys) {
+        /** From the words after the command's name. */
+        static Question of(List<String> words) {
+            return new Question(
+                    Integer.parseInt(words.getFirst()),
+                    new KeyPrints(words.get(1), words.subList(2, words.size()), ""));
         }
-        return check;
+
+        String[] words() {
+            return Stream.concat(
+                            Stream.of("membership", Integer.toString(group), keys.current()), keys.accepted().stream())
+                    .toArray(String[]::new);
+        }
+    }
+
+    private final Supplier<Roster> rosters;
+    private final Supplier<List<byte[]>> linkKeys;
+    private final NodeConfig.@Nullable Tls tls;
+    private final CompletableFuture<Boolean> asked = new CompletableFuture<>();
+    private @Nullable SSLContext context;
+    private volatile boolean passed;
+
+    TokenKeyCheck(Supplier<Roster> rosters, Supplier<List<byte[]>> linkKeys, NodeConfig.@Nullable Tls tls) {
+        this.rosters = rosters;
+        this.linkKeys = linkKeys;
+        this.tls = tls;
+    }
+
+    /** For a gateway. It ends the process if the store's hosts know another token key. */
+    void start(Peer self, Supplier<KeyPrints> own) {
+        Roster roster = rosters.get();
+        if (Stream.of(Tier.GATEWAY, Tier.STORE)
+                .flatMap(tier -> roster.tier(tier).stream())
+                .allMatch(self::sharesMachineWith)) {
+            passed = true;
+            asked.complete(true);
+        } else {
+            Thread.ofPlatform().name("token-key").daemon().start(() -> run(self, own));
+        }
     }
 
     /** Returns once one group has been asked, whether or not it answered. */
@@ -64,58 +113,70 @@ final class TokenKeyCheck {
         asked.join();
     }
 
-    /** A replica's side. */
-    static byte[] judge(List<String> question, KeyPrints own) {
-        KeyPrints gateway = new KeyPrints(question.getFirst(), question.subList(1, question.size()), "");
-        return (gateway.fit(own.accepted(), own.outgoing()) ? "" : ANOTHER_KEY).getBytes(UTF_8);
+    boolean passed() {
+        return passed;
     }
 
-    static Opinion ofGroup(List<Opinion> replicas) {
-        return Stream.of(Opinion.SAME, Opinion.ANOTHER)
-                .filter(opinion -> Collections.frequency(replicas, opinion) >= MAJORITY)
-                .findAny()
-                .orElse(Opinion.NONE);
+    /** For a node that a gateway asks in the store's place. */
+    CompletableFuture<Opinion> relay(Question question) {
+        return CompletableFuture.supplyAsync(() -> askGroup(question, PATIENCE), Thread::startVirtualThread);
     }
 
-    private void run(Supplier<Roster> rosters, Function<Peer, Opinion> ask) {
+    private void run(Peer self, Supplier<KeyPrints> own) {
         for (int turn = 0; ; turn++) {
             Roster roster = rosters.get();
-            int group = turn % roster.shards();
-            Opinion opinion = ofGroup(roster.replicas(group).stream()
-                    .gather(Gatherers.mapConcurrent(Roster.REPLICAS, ask))
-                    .toList());
+            Question question = new Question(turn % roster.shards(), own.get());
+            // A group that is down must not keep the others from being asked soon.
+            int round = turn / roster.shards();
+            Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);
+            if (opinion == Opinion.SILENT && round > 0) {
+                List<Peer> pricing = roster.tier(Tier.PRICING);
+                opinion = ask(pricing.get((self.index() + round) % pricing.size()), question, PATIENCE.multipliedBy(2));
+            }
             if (opinion == Opinion.ANOTHER) {
-                System.getLogger(TokenKeyCheck.class.getName())
-                        .log(
-                                Level.ERROR,
-                                "the hosts of store group " + group
-                                        + " have another token.key; all hosts need the same token.key files");
+                LOG.log(
+                        Level.ERROR,
+                        "the hosts of store group " + question.group()
+                                + " have another token.key; all hosts need the same token.key files");
                 // Draining would go on taking this key's tokens.
                 Runtime.getRuntime().halt(EXIT_BAD_INPUT);
+            }
+            if (opinion != Opinion.SILENT) {
+                passed = true;
+            } else if (turn == 0) {
+                LOG.log(Level.WARNING, "refusing requests until two replicas of a store group confirm the token key");
             }
             asked.complete(true);
             if (opinion == Opinion.SAME) {
                 return;
             }
-            LockSupport.parkNanos(PAUSE.toNanos());
+            LockSupport.parkNanos((passed ? PAUSE_DURING_UPGRADE : PAUSE).toNanos());
         }
     }
 
-    private static Opinion ask(Peer replica, KeyPrints own, List<byte[]> linkKeys, @Nullable SSLContext tls) {
-        String[] words = Stream.concat(Stream.of("membership", own.current()), own.accepted().stream())
-                .toArray(String[]::new);
-        try (ConsoleClient console = ConsoleClient.connect(replica, linkKeys, tls, PATIENCE)) {
-            return new String(console.ask(words), UTF_8).equals(ANOTHER_KEY) ? Opinion.ANOTHER : Opinion.SAME;
+    private Opinion askGroup(Question question, Duration patience) {
+        return Opinion.ofGroup(rosters.get().replicas(question.group()).stream()
+                .gather(Gatherers.mapConcurrent(Roster.REPLICAS, replica -> ask(replica, question, patience)))
+                .toList());
+    }
+
+    private Opinion ask(Peer node, Question question, Duration patience) {
+        try (ConsoleClient console = ConsoleClient.connect(node, linkKeys.get(), context(), patience)) {
+            return Opinion.of(console.ask(question.words()));
         } catch (IOException silent) {
-            return Opinion.NONE;
+            return Opinion.SILENT;
         }
     }
 
-    private static SSLContext context(NodeConfig.Tls tls) {
-        try {
-            return TlsContexts.console(tls.authority(), tls.link());
-        } catch (SSLException e) {
-            throw new UncheckedIOException(e);
+    /** Most nodes never need it. */
+    private synchronized @Nullable SSLContext context() {
+        if (context == null && tls != null) {
+            try {
+                context = TlsContexts.console(tls.authority(), tls.link());
+            } catch (SSLException e) {
+                throw new UncheckedIOException(e);
+            }
         }
+        return context;
     }
 }

@@ -3,6 +3,7 @@ package dev.tallowpay.system;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.cluster.ApiClient;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.FreePorts;
 import dev.tallowpay.cluster.NodeStatus;
@@ -13,6 +14,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -255,6 +257,14 @@ class ClusterFolderTest extends CommandTest {
         Eventually.until(
                 "the gateway to listen",
                 () -> b.status(List.of(foreign)).getFirst().state() == NodeStatus.State.READY);
+        try (ApiClient honest = new ApiClient(Cluster.open(dir.resolve("a")))) {
+            HttpResponse<String> answer = honest.send(foreign, "shopper:ann", "POST /v1/keys/k/close", "");
+            assertThat(answer.statusCode())
+                    .as("before the store has been heard")
+                    .isEqualTo(503);
+            assertThat(answer.headers().firstValue("Outcome")).hasValue("refused");
+            assertThat(answer.headers().firstValue("Retry-After")).isPresent();
+        }
 
         for (String name : List.of("a", "c")) {
             Cluster host = Cluster.open(dir.resolve(name)).onHost(name);

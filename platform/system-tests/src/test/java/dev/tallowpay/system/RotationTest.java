@@ -4,6 +4,7 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RotationTest extends CommandTest {
+    private static final String NEW_KEY = "n".repeat(64);
+    private static final String TOP_UP = "{\"shopper\": \"ann\", \"amount\": 1}";
+
     @Test
     void bothKeysRotateUnderLoadWithNoTokenRefusedAndNoLinkClosed() throws IOException {
         Path d = dir.resolve("d");
@@ -64,6 +68,11 @@ class RotationTest extends CommandTest {
             assertThat(cluster.control().tokenKey()).isEqualTo(old);
 
             copy(a.resolve("token.key.next"), dir.resolve("b/token.key.next"));
+            Shell.Result withoutC = tallowpay("rotate", "--dir", a, "token");
+            assertThat(withoutC.err()).contains("because [store-2] have not confirmed");
+            assertThat(withoutC.exitCode()).isEqualTo(1);
+            assertThat(cluster.control().tokenKey()).isEqualTo(old);
+
             copy(a.resolve("token.key.next"), dir.resolve("c/token.key.next"));
             tallowpay("rotate", "--dir", a, "token").ok();
             assertThat(cluster.control().tokenKey()).isNotEqualTo(old);
@@ -71,6 +80,67 @@ class RotationTest extends CommandTest {
             tallowpay("rotate", "--dir", dir.resolve("b"), "token").ok();
             assertThat(dir.resolve("b/token.key")).hasSameBinaryContentAs(a.resolve("token.key"));
         }
+    }
+
+    @Test
+    void aHostThatNeverGetsTheKeyStopsNeitherTheRotationNorAGateway() throws IOException {
+        initThreeHosts(1);
+        upOnHosts("a", "b", "c");
+        Path a = dir.resolve("a");
+        Path b = dir.resolve("b");
+        Cluster c = Cluster.open(dir.resolve("c"));
+        try (TestCluster cluster = TestCluster.up(Cluster.open(a))) {
+            c.kill(c.localSlots());
+            for (Path host : List.of(a, b)) {
+                Files.writeString(host.resolve("token.key.next"), NEW_KEY);
+            }
+            together(List.of("rotate", "--dir", a, "token"), List.of("rotate", "--dir", b, "token"));
+            together(
+                    List.of("rotate", "--dir", a, "token", "--retire"),
+                    List.of("rotate", "--dir", b, "token", "--retire"));
+            assertThat(List.of(a.resolve("token.key"), b.resolve("token.key")))
+                    .allSatisfy(key -> assertThat(key).hasContent(NEW_KEY));
+
+            c.start(c.localSlots());
+            Eventually.until("host c to be back", () -> c.status().getFirst().state() == NodeStatus.State.READY);
+            cluster.control().kill(List.of(cluster.gateway(0)));
+            cluster.control().start(List.of(cluster.gateway(0)));
+
+            assertThat(cluster.write("operator:o", "POST /v1/top-ups", "k", TOP_UP)
+                            .status())
+                    .isEqualTo(201);
+        }
+    }
+
+    /** The folders are as release 0.4.0 left them after a rotation that the store's host had no part in. */
+    @Test
+    void aStoreHostThatWasLeftWithARetiredKeyGoesByTheGateways() throws IOException {
+        Path app = dir.resolve("app");
+        Path db = dir.resolve("db");
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                  app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
+                """.formatted(freeBasePort()));
+        tallowpay("init", "--dir", app, "--topology", topology).ok();
+        Files.deleteIfExists(app.resolve("token-key-standing"));
+        copy(app, db);
+        Files.writeString(app.resolve("token.key"), NEW_KEY);
+
+        upOnHosts("app", "db");
+        tallowpay("down", "--dir", db).ok();
+        upOnHosts("db");
+        Cluster front = Cluster.open(app);
+        Slot gateway = front.slot("gateway-0");
+        assertThat(statuses(front, front.token("shopper:ann", Duration.ofHours(1))))
+                .containsOnly("200");
+
+        front.kill(List.of(gateway));
+        copy(db.resolve("token.key"), app.resolve("token.key"));
+        front.start(List.of(gateway));
+        Eventually.until(
+                "the gateway with the retired key to end",
+                () -> front.pid(gateway).isEmpty());
+        assertThat(front.logTail(gateway)).contains("another token.key");
     }
 
     private static List<String> statuses(Cluster cluster, String token) {

@@ -22,6 +22,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,7 @@ public final class Api implements RequestHandler {
     private static final long STALE_NANOS = StaleWorkFilter.LONGEST_WAIT.toNanos();
     private static final byte[] OPEN_API = readOpenApi();
 
+    private final BooleanSupplier keysConfirmed;
     private final EdgeLink edge;
     private final Clock clock;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -47,6 +49,7 @@ public final class Api implements RequestHandler {
     private boolean draining;
 
     public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
+        this.keysConfirmed = keys.confirmed();
         this.edge = edge;
         this.clock = clock;
         this.attempts = new AttemptReader(keys, placement, clock, random);
@@ -112,6 +115,8 @@ public final class Api implements RequestHandler {
                 exchange.end(new Outbound(200, Answers.JSON, OPEN_API));
             } else if (route == Route.READY) {
                 exchange.end(answers.readiness(!draining));
+            } else if (!keysConfirmed.getAsBoolean()) {
+                exchange.end(answers.unbooked(Problem.UNAVAILABLE, route.write(), random));
             } else {
                 attempt(request, target, exchange.requestId, exchange);
             }

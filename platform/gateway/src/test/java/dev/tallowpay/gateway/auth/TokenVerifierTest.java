@@ -36,7 +36,7 @@ class TokenVerifierTest {
     private static final String CLAIMS = "{\"sub\":\"shopper:ann\",\"exp\":2000}";
 
     private List<byte[]> keys = List.of(KEY);
-    private final TokenVerifier verifier = new TokenVerifier(new TokenKeys(() -> keys, KEY));
+    private final TokenVerifier verifier = new TokenVerifier(new TokenKeys(() -> keys, () -> true, KEY));
 
     private Check check(String token) {
         byte[] padded = ("xx" + token + "yy").getBytes(ISO_8859_1);

@@ -265,14 +265,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Spreading one machine over three gave up a replica too early](seats-one-machine-to-three.md)
 - [`replace --host` left the new host out of the map](seats-replace-new-host-forgotten.md)
 - [An `apply` that was held up removed a store group](seats-rival-apply-drops-groups.md)
-- [A rotation passes a silent store host, and the gateway cannot restart](seats-rotate-skips-silent-store-host.md)
+- [A rotation passed a silent store host, and the gateway could not restart](seats-rotate-skips-silent-store-host.md)
 - [`run` refused a machine's second container](seats-second-container-refused.md)
 - [A stopped cluster's replicas could all be moved at once](seats-stopped-move-empties-shard.md)
 - [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
 - [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
 - [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)
 - [A folder that 0.4.0 made and never ran is said to have run](seats-upgrade-before-first-start.md)
-- [After an upgrade a gateway exits, if 0.4.0 rotated its key](seats-upgrade-ends-rotated-gateway.md)
+- [After an upgrade a gateway exited, if 0.4.0 had rotated its key](seats-upgrade-ends-rotated-gateway.md)
+- [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
 - [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
 - [A ledger that is cut off from one shard keeps the outbox](shape-K35-cut-off-ledger-keeps-lease.md)
 - [A growth ended the new group's replicas with an out-of-memory error](shape-K36-growth-out-of-memory.md)

@@ -1,9 +1,14 @@
-# A rotation passes a silent store host, and the gateway cannot restart
+# A rotation passed a silent store host, and the gateway could not restart
 
 **Found by** an independent tester, trying to break the latest fixes.
 
 **How it showed.** `rotate token` exited 0 while the store's host was paused. The gateway's next start ended with "another token.key".
 
-**Cause.** `Rotation.matters` skips a silent node that is no gateway, but `TokenKeyCheck` lets just those hosts decide.
+**Cause.** `Rotation.matters` skipped a silent node that is no gateway, but `TokenKeyCheck` lets just those hosts decide.
 
-**Still open.** No fix has been tried. Release 0.4.0 does not have it. The fix that brought it stays, since the bug that it cured let a foreign key issue money. `harness/finds/seats-rotate-skips-silent-store-host/run` shows it.
+**Fix.** A rotation waits until the hosts of two replicas of every group have the key, which is what the check needs. Waiting for all three was rejected: one dead machine would keep a leaked key good.
+
+**Tests.** `KeyRotationTest.aSilentHostWithMostOfAGroupIsWaitedFor` failed before. `RotationTest` of 0.4.0 had a host that never got the key, and an earlier fix had simply given it one.
+Now `aNewKeyWaitsUntilEveryHostHasIt` requires the refusal while that host answers without the key, and `aHostThatNeverGetsTheKeyStopsNeitherTheRotationNorAGateway` has it silent and then back with the retired key.
+
+**Cost.** No rotation while a store group has lost two hosts.

@@ -69,7 +69,7 @@ final class Outbox {
     }
 
     private long epochOfNext(int destination, long proposed) {
-        testimony.sent();
+        testimony.sent(destination);
         return links.with(destination).send(streams.of(destination).lastSequence() + 1, proposed, links.term());
     }
 
@@ -107,7 +107,9 @@ final class Outbox {
             }
         }
         if (!pulled.getOutranked() && !links.lostHistory()) {
-            testimony.toOneOf(idleDestinations()).ifPresent(pulled::setTestimony);
+            testimony
+                    .toOneOf(idleDestinations(), other -> streams.of(other).oldestAgeMillis(nowMillis))
+                    .ifPresent(pulled::setTestimony);
         }
         return pulled.addAllBacklogs(backlogs(nowMillis)).build();
     }

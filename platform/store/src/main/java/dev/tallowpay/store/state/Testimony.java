@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.Transaction;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -13,8 +14,16 @@ import java.util.stream.IntStream;
  * destination recollects like any other. Only reads look at this, so replicas need not agree on it.
  */
 final class Testimony {
+    /** A shard that is up takes a send within about one pull. */
+    private static final long OVERDUE_MILLIS = 300;
+
+    private static final int NOBODY = -1;
+
     private final Holdings shard;
     private boolean due;
+
+    /** Where the latest send went. It witnesses nothing until it has arrived. */
+    private int addressee = NOBODY;
 
     Testimony(Holdings shard) {
         this.shard = shard;
@@ -25,13 +34,18 @@ final class Testimony {
         due = true;
     }
 
-    void sent() {
+    void sent(int destination) {
         due = false;
+        addressee = destination;
     }
 
-    /** A send to the first of these shards that has a slot, if one is due. */
-    Optional<Transaction> toOneOf(IntStream witnesses) {
-        if (!due) {
+    /**
+     * A send to the first of these shards that has a slot, if one is due.
+     *
+     * @param waitingMillis for how long the oldest send to a shard has been without a receipt
+     */
+    Optional<Transaction> toOneOf(IntStream witnesses, IntToLongFunction waitingMillis) {
+        if (!due && (addressee == NOBODY || waitingMillis.applyAsLong(addressee) < OVERDUE_MILLIS)) {
             return Optional.empty();
         }
         return witnesses

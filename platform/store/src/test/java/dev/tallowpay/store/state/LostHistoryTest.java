@@ -16,11 +16,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipts;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.Transaction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +140,27 @@ class LostHistoryTest {
 
             assertThat(first.decide(lookUpKey(owner, "lost")).getState()).isEqualTo(Decision.State.HISTORY_LOST);
             assertThat(first.decide(lookUpKey(owner, "kept")).getState()).isEqualTo(Decision.State.CLOSED);
+        }
+    }
+
+    @Test
+    void aSendThatWaitsForADeadShardWitnessesNothing() throws IOException {
+        try (Scratch scratch = Scratch.create();
+                Replica shard = new Replica(scratch.resolve("0"), 0, 3)) {
+            shard.decide(closeKey(ownersOn(0, 3, "o", 1).getFirst(), "k"));
+
+            for (int witness = 1; witness <= 2; witness++) {
+                Transaction testimony = shard.ask(pull(0)).getPulled().getTestimony();
+                assertThat(testimony.getBranchesList())
+                        .flatMap(Branch::getSendsList)
+                        .map(send -> new Placement(3).shardOf(send.getOwner()))
+                        .containsExactly(witness);
+                shard.decide(StoreRequest.newBuilder().setTransaction(testimony).build());
+                assertThat(shard.ask(pull(0)).getPulled().hasTestimony()).isFalse();
+                shard.pass(1000);
+            }
+
+            assertThat(shard.ask(pull(0)).getPulled().hasTestimony()).isFalse();
         }
     }
 

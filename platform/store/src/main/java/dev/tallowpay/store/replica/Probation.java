@@ -48,11 +48,16 @@ final class Probation implements Service {
 
     /** Call before the Raft core gets the message. */
     void hear(int from, Message message) {
-        if (message.hasInquiry()) {
-            restarts.started(from, Math.max(raft.term(), message.getTerm()));
-        } else if (restarts.any() && message.getTerm() == raft.term() && compared()) {
-            restarts.heardInSoundTerm(from, message, raft.serving());
+        restarts.hear(from, message, raft.term(), raft.state() != Raft.State.REJOINING);
+        if (message.hasAppendReply() && message.getTerm() == raft.term() && leads() && !inDoubt()) {
+            restarts.forget();
         }
+    }
+
+    /** Adds what this replica knows to a message of the Raft core. */
+    Message annotate(Message message) {
+        boolean doubt = leads() ? inDoubt() : restarts.mayHaveLostWrites();
+        return doubt ? message.toBuilder().setDoubt(true).build() : message;
     }
 
     void addTo(Map<String, Object> facts) {
@@ -125,7 +130,7 @@ final class Probation implements Service {
     }
 
     private boolean inDoubt() {
-        if (trustedTerm == raft.term() || !raft.serving()) {
+        if (trustedTerm == raft.term() || !leads()) {
             return false;
         }
         // A cluster of one group has nobody to ask.
@@ -134,6 +139,10 @@ final class Probation implements Service {
         }
         trustedTerm = raft.term();
         return false;
+    }
+
+    private boolean leads() {
+        return raft.state() == Raft.State.LEADER;
     }
 
     private boolean compared() {

@@ -387,7 +387,7 @@ public final class Replica implements Role {
 
         @Override
         public boolean send(int to, Message message) {
-            return peers.send(to, message);
+            return peers.send(to, probation.annotate(message));
         }
 
         @Override

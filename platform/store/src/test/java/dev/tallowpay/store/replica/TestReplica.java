@@ -42,6 +42,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -127,6 +128,10 @@ final class TestReplica implements Node {
 
     Map<String, Object> status() {
         return onLoop(role::status);
+    }
+
+    Optional<Map<String, Object>> statusIfServing() {
+        return onLoop(() -> Optional.of(role.status()).filter(_ -> serving()));
     }
 
     byte[] command(String words) {

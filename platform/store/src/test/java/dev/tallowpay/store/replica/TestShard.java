@@ -48,6 +48,7 @@ final class TestShard implements AutoCloseable {
     private final Duration patience;
     private final List<Socket> reservations = new ArrayList<>();
     private final List<Holder> holders = new ArrayList<>();
+    private final List<Peer> dead = new ArrayList<>();
     private final List<TestReplica> replicas = new CopyOnWriteArrayList<>();
 
     TestShard(Path folder) throws IOException {
@@ -55,8 +56,16 @@ final class TestShard implements AutoCloseable {
     }
 
     TestShard(Path folder, Duration patience) throws IOException {
+        this(folder, patience, 0);
+    }
+
+    /** The roster also lists so many groups that never answer. */
+    TestShard(Path folder, Duration patience, int deadGroups) throws IOException {
         this.folder = folder;
         this.patience = patience;
+        for (int node = 0; node < deadGroups * Roster.REPLICAS; node++) {
+            dead.add(peerAt(Roster.REPLICAS + node));
+        }
         for (int seat = 0; seat < Roster.REPLICAS; seat++) {
             holders.add(new Holder(peerAt(seat), 0));
         }
@@ -83,9 +92,10 @@ final class TestShard implements AutoCloseable {
     private Roster roster() {
         Map<Integer, Peer> seats = new HashMap<>();
         holders.forEach(holder -> seats.putIfAbsent(holder.peer().index(), holder.peer()));
+        dead.forEach(peer -> seats.put(peer.index(), peer));
         List<Holder> later =
                 holders.stream().filter(holder -> holder.generation() > 0).toList();
-        return new Roster(List.copyOf(seats.values()), SlotTable.founding(1), later);
+        return new Roster(List.copyOf(seats.values()), SlotTable.founding(seats.size() / Roster.REPLICAS), later);
     }
 
     /** Starts generation 1 of the seat, at another address and on an empty folder. */
@@ -149,6 +159,13 @@ final class TestShard implements AutoCloseable {
                                 .filter(replica -> replica.serving() && !replica.isolated)
                                 .findAny(),
                         Optional::isPresent)
+                .orElseThrow();
+    }
+
+    /** Taken while it serves. */
+    Map<String, Object> statusOfLeader() {
+        return eventually()
+                .until(() -> leader().statusIfServing(), Optional::isPresent)
                 .orElseThrow();
     }
 

@@ -1,0 +1,92 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.AMPLE;
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.raft.RaftConfig;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.AcceptLoss;
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group that has started while the only other one is dead, and so can never compare its history. */
+class ProbationTest {
+    static final StoreRequest ACCEPT_LOSS = StoreRequest.newBuilder()
+            .setAcceptLoss(AcceptLoss.getDefaultInstance())
+            .build();
+
+    private TestShard shard;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder, RaftConfig.PATIENCE, 1);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void theOperatorsWordOutlastsAnElection() {
+        shard.ask(ACCEPT_LOSS);
+        writeToAll("k");
+
+        shard.leader().stop();
+
+        assertThat(awaitsComparison()).isFalse();
+        assertThat(shard.count()).isEqualTo(1);
+    }
+
+    @Test
+    void restartsOfOneReplicaAtATimeDoNotAddUp() {
+        shard.ask(ACCEPT_LOSS);
+        for (TestReplica replica : List.copyOf(shard.replicas())) {
+            writeToAll("before " + replica.self().name());
+            awaitSeat(shard.restart(replica));
+            assertThat(awaitsComparison()).isFalse();
+        }
+        writeToAll("last");
+
+        shard.leader().stop();
+
+        assertThat(awaitsComparison()).isFalse();
+        assertThat(shard.count()).isEqualTo(4);
+    }
+
+    @Test
+    void noRestartMakesTheGroupForgetItsDoubt() {
+        for (TestReplica replica : List.copyOf(shard.replicas())) {
+            awaitSeat(shard.restart(replica));
+        }
+        for (int election = 0; election < 3; election++) {
+            awaitSeat(shard.restart(shard.leader()));
+
+            assertThat(awaitsComparison()).isTrue();
+            assertThat(shard.leader().call(increment("k"), AMPLE).join()).isNotInstanceOf(Reply.Answer.class);
+        }
+    }
+
+    private boolean awaitsComparison() {
+        return shard.statusOfLeader().containsKey("awaits_comparison");
+    }
+
+    private void writeToAll(String key) {
+        shard.ask(increment(key));
+        long written = (Long) shard.statusOfLeader().getOrDefault("commit", 0L);
+        eventually()
+                .until(() -> shard.replicas().stream().allMatch(replica -> (Long) replica.status("commit") >= written));
+    }
+
+    private static void awaitSeat(TestReplica replica) {
+        eventually().until(() -> replica.status("seat").equals("held"));
+    }
+}

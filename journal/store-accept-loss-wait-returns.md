@@ -6,4 +6,8 @@
 
 **Cause.** `Probation` records the operator's word for one leader's term. Every replica's `Restarts` is cleared only by a comparison.
 
-**Still open.** No fix has been tried. Release 0.4.0 does not have it. The fix that brought it stays, since the bug that it cured paid keys twice. `harness/finds/store-accept-loss-wait-returns/run` shows it.
+**Fix.** That of [the rolling restart](store-rolling-restart-beside-dead-group.md): the leader that took the operator's word has no doubt, and so ends its followers'.
+
+**Test.** `ProbationTest.theOperatorsWordOutlastsAnElection`.
+
+**Cost.** None. Two further restarts at once raise a new doubt, which needs a new word.

@@ -62,7 +62,8 @@ public final class Reception {
     public Visit recognise(Arrival attempt, TrafficClass traffic) {
         Visit visit = kindOf(attempt, traffic);
         boolean believed = believed(attempt, visit);
-        if (attempt.patienceNanos() > 0 && believed) {
+        // A gateway that leaves may cut off many calls of one caller.
+        if (attempt.patienceNanos() > 0 && (believed || hold.anotherJustLeft())) {
             visit = countAgainstPermits(attempt, visit);
         }
         if (visit == Visit.FIRST) {
@@ -101,7 +102,7 @@ public final class Reception {
      * @param source a well-mixed hash of the address that asks; 0 if that is unknown
      */
     public boolean promiseRoom(long source) {
-        return hold.hasRoom() && permits.promise(source);
+        return hold.hasRoom() && (permits.promise(source) || (hold.anotherJustLeft() && permits.promiseAdvance()));
     }
 
     /** Only callers who state their patience, as ours do, ask for room, and only their own kind earns it. */
@@ -111,7 +112,7 @@ public final class Reception {
             if (visit == Visit.FIRST && !stale(attempt)) {
                 permits.firstAttempt(hold.invitingPart());
             }
-        } else if (attempt.ticket() == null && permits.claim()) {
+        } else if (attempt.ticket() == null && (permits.claim() || (hold.anotherJustLeft() && permits.advance()))) {
             return Visit.BOOKED;
         } else {
             permits.retryUnasked();

@@ -17,9 +17,16 @@ final class RetryPermits {
     /** An address that keeps asking is always first in line, so for each place that it takes, others may borrow these. */
     private static final int LOANS = 8;
 
+    /** Of all servers together, for the calls that one leaves behind. They fit in the slack beside a full book. */
+    private static final double ADVANCES = 24;
+
+    /** Advances are earned back slowly, so that servers which leave in turn cannot add much to one window. */
+    private static final double ADVANCE_SECONDS = 10;
+
     private final Clock clock;
     private final RetryBudget arrivals;
     private final Trickle whenQuiet;
+    private final Trickle advances;
     private final Witnesses sources = new Witnesses();
     private int loans;
     private long promised;
@@ -30,6 +37,8 @@ final class RetryPermits {
         this.clock = clock;
         arrivals = new RetryBudget(clock, servers);
         whenQuiet = new Trickle(1.0 / servers, Math.max(1, 4.0 / servers), clock.nanos());
+        double ownAdvances = ADVANCES / Math.max(1, servers - 1);
+        advances = new Trickle(ownAdvances / ADVANCE_SECONDS, ownAdvances, clock.nanos());
     }
 
     /** Counts a first attempt which earns a part of the usual room. */
@@ -46,8 +55,7 @@ final class RetryPermits {
             return false;
         }
         loans = insistent ? LOANS : loans;
-        promised = outstanding(now) + 1;
-        promisedAt = now;
+        keepPlace(now);
         return true;
     }
 
@@ -57,6 +65,29 @@ final class RetryPermits {
         }
         loans--;
         return arrivals.admitBooked();
+    }
+
+    /**
+     * Lends a place to a caller whose server has just left. Such callers are few but come together, and they may be the
+     * very ones whose next first attempts would earn the room.
+     */
+    boolean advance() {
+        long now = clock.nanos();
+        return advances.has(now, 0) && arrivals.admitBooked() && advances.tryTake(now);
+    }
+
+    /** The same, for one who asks before it comes. */
+    boolean promiseAdvance() {
+        boolean room = advance();
+        if (room) {
+            keepPlace(clock.nanos());
+        }
+        return room;
+    }
+
+    private void keepPlace(long now) {
+        promised = outstanding(now) + 1;
+        promisedAt = now;
     }
 
     /** Lets a retry without a ticket take a place that was kept, if there is one. Places are not personal. */

@@ -18,6 +18,9 @@ final class RowTraffic {
     /** A server that has been absent for longer is not expected back. */
     private static final long GONE_NANOS = Duration.ofMinutes(10).toNanos();
 
+    /** A caller whose connection closes under it is at another server within this time. */
+    private static final long MOVING_NANOS = Duration.ofSeconds(2).toNanos();
+
     private record Heard(Report report, long at) {
         boolean fresh(long now) {
             return now - at <= FRESH_NANOS;
@@ -25,6 +28,14 @@ final class RowTraffic {
 
         boolean absentFor(long nanos, long now) {
             return report.usual() > 0 && now - at > nanos;
+        }
+
+        boolean justFellSilent(long now) {
+            return absentFor(SilenceWatch.PAUSE_NANOS, now) && !absentFor(2 * SilenceWatch.PAUSE_NANOS, now);
+        }
+
+        boolean leaving() {
+            return report.handover() && report.silenceNanos() == 0;
         }
     }
 
@@ -37,6 +48,7 @@ final class RowTraffic {
     private int unreportedLive;
     private long reportedAt;
     private long introducedAt;
+    private long movingUntil;
 
     /** As last reported, so that all servers divide the total by the same figures. */
     private double demand;
@@ -47,6 +59,7 @@ final class RowTraffic {
         reportedAt = now;
         introducedAt = now;
         expectedUntil = now;
+        movingUntil = now;
     }
 
     /** Counts a request here. A stale one is about to be dropped, and claims no part of the total. */
@@ -57,7 +70,9 @@ final class RowTraffic {
     }
 
     void heard(int server, Report report, long now) {
-        others.put(server, new Heard(report, now));
+        var heard = new Heard(report, now);
+        others.put(server, heard);
+        movingUntil = heard.leaving() ? now + MOVING_NANOS : movingUntil;
         count(report.arrivals(), now);
     }
 
@@ -87,8 +102,8 @@ final class RowTraffic {
     }
 
     /** Gives what has come since the last report. */
-    Report report(boolean watching, long silenceNanos, long now) {
-        var report = new Report(unreported, demand, watching ? perSecond(now) / servers() : 0, silenceNanos);
+    Report report(boolean watching, long silenceNanos, boolean handover, long now) {
+        var report = new Report(unreported, demand, watching ? perSecond(now) / servers() : 0, silenceNanos, handover);
         unreported = 0;
         unreportedLive = 0;
         reportedAt = now;
@@ -131,16 +146,28 @@ final class RowTraffic {
     }
 
     boolean anotherJustFellSilent(long now) {
-        long pause = SilenceWatch.PAUSE_NANOS;
+        return others.values().stream().anyMatch(heard -> heard.justFellSilent(now));
+    }
+
+    /** Whether all that have just fallen silent had said that they were leaving. */
+    boolean absencesWereAnnounced(long now) {
         return others.values().stream()
-                .anyMatch(heard -> heard.absentFor(pause, now) && !heard.absentFor(2 * pause, now));
+                .filter(heard -> heard.justFellSilent(now))
+                .allMatch(Heard::leaving);
+    }
+
+    /** Whether the calls that were under way at a server when it left may still be coming here. */
+    boolean anotherJustLeft(long now) {
+        return now - movingUntil < 0;
+    }
+
+    boolean anotherServes(long now) {
+        return others.values().stream().anyMatch(heard -> heard.fresh(now));
     }
 
     /** Whether nothing has come here for that long, while other servers still get requests. */
     boolean onlyElsewhere(long nanos, long now) {
-        return unreported == 0
-                && now - reportedAt > nanos
-                && others.values().stream().anyMatch(heard -> heard.fresh(now));
+        return unreported == 0 && now - reportedAt > nanos && anotherServes(now);
     }
 
     /** This server's share of a total, by demand. */

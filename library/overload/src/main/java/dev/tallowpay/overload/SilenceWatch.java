@@ -99,6 +99,11 @@ final class SilenceWatch {
         lastReadAt -= gapNanos;
     }
 
+    /** Whether the next request is the first of a new process. */
+    boolean resumed() {
+        return resumed;
+    }
+
     /** Whether a gap would now be taken for a silence. */
     boolean watching() {
         return perSecond() >= LEAST_RATE && lastReadAt - steadyAt < HABIT_NANOS;

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * and ends the hold too.
  *
  * <p>Servers that callers move between exchange {@link Report}s. They then hold their total, and divide it by demand,
- * so that failing over is free and failing over twice is not. Not thread-safe.
+ * so that failing over is free and failing over twice is not.
+ *
+ * <p>A server that leaves, or comes back, while others serve is a <b>handover</b>. Its closed port keeps no request
+ * waiting, so there are no late copies, and only unmarked requests are in doubt. Not thread-safe.
  */
 public final class SurgeHold {
     /** How often to call {@link #report}. */
@@ -55,8 +58,9 @@ public final class SurgeHold {
      * @param demand the same for each second, smoothed, and without stale ones
      * @param usual its even part of the usual total; 0 if its own traffic is little or unsteady
      * @param silenceNanos the length of a silence that has just ended there; usually 0
+     * @param handover whether that silence, or else the one that is about to begin, is a handover
      */
-    public record Report(int arrivals, double demand, double usual, long silenceNanos) {}
+    public record Report(int arrivals, double demand, double usual, long silenceNanos, boolean handover) {}
 
     private final Clock clock;
     private final int servers;
@@ -71,6 +75,11 @@ public final class SurgeHold {
 
     /** When this process began, or callers were last left to time out by a silence. */
     private long disturbedAt;
+
+    /** Until when a request that is marked as a first attempt may be a late copy. */
+    private long copiesUntil;
+
+    private boolean leaving;
 
     /** For a server that stands alone. */
     public SurgeHold(Clock clock) {
@@ -87,6 +96,7 @@ public final class SurgeHold {
         allowance = new Allowance(now);
         cautiousUntil = now;
         disturbedAt = now;
+        copiesUntil = now;
     }
 
     /**
@@ -98,10 +108,11 @@ public final class SurgeHold {
      */
     boolean arrived(long arrivedAt, boolean stale, long caller, int kind) {
         long now = clock.nanos();
+        boolean handover = leaving || (watch.resumed() && row.anotherServes(now));
         long silence = watch.arrived(arrivedAt, now);
         if (silence > 0 && silence <= LONGEST_SILENCE_NANOS) {
-            row.rejoin(hold(silence, now).perSecond, now);
-            toOthers.accept(row.report(true, silence, now));
+            row.rejoin(hold(silence, handover, now).perSecond, now);
+            toOthers.accept(row.report(true, silence, handover, now));
             allowance.lend(now);
             if (silence > SilenceWatch.PAUSE_NANOS) {
                 cautiousUntil = now + Math.max(Allowance.STRAGGLING_NANOS, cautiousUntil - now);
@@ -128,13 +139,13 @@ public final class SurgeHold {
         if (unmarkedShare > HARMLESS_UNMARKED) {
             allowance.doubt(now);
         }
-        return !holding(now) || allowance.take(rank, now);
+        return !binding(now) || allowance.take(rank, now) || (rank == Rank.MARKED_FIRST && !expectsCopies(now));
     }
 
     /** Whether a retry would be passed on just now. */
     boolean hasRoom() {
         long now = clock.nanos();
-        return !holding(now) || allowance.has(Rank.RETRY, now);
+        return !binding(now) || allowance.has(Rank.RETRY, now);
     }
 
     /**
@@ -145,7 +156,7 @@ public final class SurgeHold {
     double invitingPart() {
         long now = clock.nanos();
         boolean cautious = now - cautiousUntil < 0 || (shortfall != null && shortfall.mayBeDelay(now));
-        return Math.min(cautious ? CAUTIOUS_PART : 1, holding(now) ? allowance.partForRetries(now) : 1);
+        return Math.min(cautious ? CAUTIOUS_PART : 1, binding(now) ? allowance.partForRetries(now) : 1);
     }
 
     /** The part of the retry share to pass on. See {@link Allowance#partOnSlowLink}. */
@@ -174,19 +185,30 @@ public final class SurgeHold {
         long now = clock.nanos();
         row.review(watch.watching() && watch.silent(now), now);
         if (row.hasNews()) {
-            toOthers.accept(row.report(watch.watching(), 0, now));
+            toOthers.accept(row.report(watch.watching(), 0, leaving, now));
         }
         // A gap that this server has too is judged when it ends.
         if (row.anotherJustFellSilent(now) && watch.unbrokenFor(2 * SilenceWatch.PAUSE_NANOS, now)) {
-            hold(0, now).raiseTo(SilenceWatch.PAUSE_NANOS, row.arrivals(now), now);
+            hold(0, row.absencesWereAnnounced(now), now).raiseTo(SilenceWatch.PAUSE_NANOS, row.arrivals(now), now);
         }
         divide(now);
+    }
+
+    /** Tells the others that this server is closing its port, and sends its callers to them. */
+    public void leave() {
+        leaving = true;
+        toOthers.accept(row.report(watch.watching(), 0, true, clock.nanos()));
+    }
+
+    /** See {@link RowTraffic#anotherJustLeft}. */
+    boolean anotherJustLeft() {
+        return row.anotherJustLeft(clock.nanos());
     }
 
     public void heard(int server, Report report) {
         long now = clock.nanos();
         if (report.silenceNanos > 0 && row.perSecond(now) > 0) {
-            hold(report.silenceNanos, now);
+            hold(report.silenceNanos, report.handover, now);
         }
         row.heard(server, report, now);
         divide(now);
@@ -210,11 +232,16 @@ public final class SurgeHold {
             cautiousUntil = now + LEARNING_NANOS;
             watch.resume(gap.toNanos());
             // It has also forgotten which requests were turned away, and their retries will look new.
-            hold(gap.toNanos(), now).raiseTo(Shortfall.LONGEST_LATE_NANOS, row.arrivals(now), now);
+            hold(gap.toNanos(), true, now).raiseTo(Shortfall.LONGEST_LATE_NANOS, row.arrivals(now), now);
         }
     }
 
-    private Shortfall hold(long silenceNanos, long now) {
+    private Shortfall hold(long silenceNanos, boolean handover, long now) {
+        if (!handover) {
+            copiesUntil = now + Shortfall.LONGEST_LATE_NANOS;
+        } else if (shortfall == null) {
+            copiesUntil = now;
+        }
         // The time of this silence has taught nothing about the rate.
         if (shortfall == null || shortfall.outdated(now - silenceNanos)) {
             shortfall = new Shortfall(row.perSecond(now), row.arrivals(now), now);
@@ -246,6 +273,15 @@ public final class SurgeHold {
             shortfall = null;
         }
         return shortfall != null;
+    }
+
+    /** A hold after a handover has nothing to catch while requests are marked. The pacer then keeps the bound. */
+    private boolean binding(long now) {
+        return holding(now) && (expectsCopies(now) || unmarkedShare > HARMLESS_UNMARKED);
+    }
+
+    private boolean expectsCopies(long now) {
+        return now - copiesUntil < 0;
     }
 
     private void divide(long now) {

@@ -20,11 +20,13 @@ import java.util.function.Function;
 
 /** A gateway: the HTTP server, in front of the API, in front of the edge. */
 public final class GatewayRole implements Role {
+    private final Edge edge;
     private final HttpServer server;
     private final CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
     private boolean draining;
 
     private GatewayRole(Node node, GatewaySettings settings, Edge edge) {
+        this.edge = edge;
         Loop home = node.loop();
         ApiMetrics metrics = new ApiMetrics(node.metrics());
         // It chooses only the call's queue and subset. The inner tiers find the slot, however old this is.
@@ -78,6 +80,7 @@ public final class GatewayRole implements Role {
     @Override
     public void stop(Runnable stopped) {
         draining = true;
+        edge.leaving();
         server.drain(Api.MAX_BUDGET, stopped);
     }
 }

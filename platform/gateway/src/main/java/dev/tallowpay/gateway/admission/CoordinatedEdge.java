@@ -106,6 +106,11 @@ public final class CoordinatedEdge implements Edge {
     }
 
     @Override
+    public void leaving() {
+        hold.leave();
+    }
+
+    @Override
     public void linkAlive(long at) {
         hold.linkAlive(at);
     }

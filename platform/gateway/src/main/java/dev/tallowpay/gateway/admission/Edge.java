@@ -16,6 +16,9 @@ public interface Edge {
         ready.run();
     }
 
+    /** Hears that the gateway is about to close its port for good. */
+    default void leaving() {}
+
     /** Hears that a caller who has fallen quiet can still be reached. */
     default void linkAlive(long at) {}
 

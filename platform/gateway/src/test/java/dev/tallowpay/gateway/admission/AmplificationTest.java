@@ -36,6 +36,20 @@ class AmplificationTest {
         withinBound(load, Mishap.storm(gateways, CALM_S, random), seed);
     }
 
+    /** With so few foreign callers, the hold after a handover turns nobody away. {@link OpenAmplificationTest} has more. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void holdsWhenGatewaysAreRestartedAfterAnotherFault(int seed) {
+        var random = new SplittableRandom(seed);
+        int gateways = new int[] {2, 2, 4, 8}[random.nextInt(4)];
+        double foreignShare = random.nextBoolean() ? 0 : 0.02;
+        var load = new Load(gateways, random.nextInt(250, 500) * gateways, 30, foreignShare);
+        Mishap other = Mishap.storm(gateways, CALM_S, random).get(random.nextInt(2));
+        double from = other.toS() + random.nextDouble(0.1, 6);
+
+        withinBound(load, List.of(other, new Mishap(Kind.STOP, random.nextInt(1, gateways), from, from + 4)), seed);
+    }
+
     /** The end of a delay is watched for only for 20 s. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DELAY")

@@ -161,6 +161,11 @@ final class EdgeBench {
         gateways.get(index).thaw();
     }
 
+    void stop(int index) {
+        edges.get(index).leaving();
+        pause(index);
+    }
+
     /** Replaces a gateway by a new process, which finds what the old one saved. */
     void restart(int index) {
         pause(index);
@@ -170,6 +175,12 @@ final class EdgeBench {
         fresh.savedAt = old.savedAt;
         gateways.set(index, fresh);
         edges.set(index, fresh.start());
+    }
+
+    /** The same, and it prepares as it does before it opens its port. That takes up to half a second. */
+    void start(int index) {
+        restart(index);
+        edges.get(index).whenReady(() -> {});
     }
 
     void runUntil(long nanos) {

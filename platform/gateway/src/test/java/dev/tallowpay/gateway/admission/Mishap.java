@@ -30,7 +30,9 @@ record Mishap(Kind kind, int gateways, double fromS, double toS) {
         /** The callers' packets are kept, and delivered at the end. */
         HOLD,
         /** Packets from and to the callers take 200 ms longer. */
-        DELAY;
+        DELAY,
+        /** A graceful restart: the gateway tells the others, and refuses connections until its new process runs. */
+        STOP;
 
         boolean behindGateways() {
             return compareTo(FREEZE) < 0;
@@ -43,7 +45,8 @@ record Mishap(Kind kind, int gateways, double fromS, double toS) {
         int firstAtGateways = Kind.FREEZE.ordinal();
         List<Mishap> storm = new ArrayList<>();
         for (Kind kind : List.of(
-                kinds[random.nextInt(Kind.OVERLOAD.ordinal())], kinds[random.nextInt(firstAtGateways, kinds.length)])) {
+                kinds[random.nextInt(Kind.OVERLOAD.ordinal())],
+                kinds[random.nextInt(firstAtGateways, Kind.STOP.ordinal())])) {
             double start = random.nextBoolean() ? 0 : random.nextDouble(5);
             double end = random.nextBoolean() ? 10 : random.nextDouble(start + 2, 10);
             int hit = kind.behindGateways() || random.nextBoolean() ? gateways : 1 + random.nextInt(gateways);

@@ -116,6 +116,9 @@ final class Simulation {
                         mishap.kind() == Kind.CRASH ? () -> bench.restart(gateway) : () -> bench.resume(gateway);
                 bench.at(mishap.from(), () -> bench.pause(gateway));
                 bench.at(mishap.to(gateway), undo);
+            } else if (mishap.kind() == Kind.STOP) {
+                bench.at(mishap.from(), () -> bench.stop(gateway));
+                bench.at(mishap.to(gateway) - SECOND / 2, () -> bench.start(gateway));
             }
         }
     }
@@ -175,7 +178,10 @@ final class Simulation {
     }
 
     private boolean refusesConnections(int gateway) {
-        return active(Kind.CRASH, gateway, bench.nanos()) != null || active(Kind.RESET, gateway, bench.nanos()) != null;
+        long now = bench.nanos();
+        return active(Kind.CRASH, gateway, now) != null
+                || active(Kind.RESET, gateway, now) != null
+                || active(Kind.STOP, gateway, now) != null;
     }
 
     private boolean repliesToSurvey(int gateway, long at) {

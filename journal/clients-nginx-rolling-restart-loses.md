@@ -6,4 +6,13 @@
 
 **Cause.** From the code and the metrics: `SurgeHold` starts a hold at every restart, and when a peer falls silent, though behind nginx no request went missing. It divides the usual rate by smoothed demand, while nginx moves half the traffic at once.
 
-**Still open.** No fix has been tried. `harness/finds/clients-nginx-rolling-restart-loses/run` shows it.
+**Fix.** The hold guards against two things: unmarked retries, and late copies of first attempts. A closed port makes no late copies. A stopping gateway now tells its row, and a new process
+says whether others were serving when its first request came. Such a hold lets marked first attempts pass, and binds nobody while under 2% of requests are unmarked. A hold from a real silence in the last 20 s stays whole.
+
+**Not chosen:** no hold at all when the row's total did not dip. Over the seconds of a restart, chance and the error of the usual rate hide a fifth of a second's traffic, which is the whole margin.
+
+**Test.** `HandoverTest`: 179 first attempts were refused without the fix, and none with it. The script lost 67 of 38,893 before, and 0 of 38,090 after, with no 429 and a slowest call of 0.1 s.
+In 240 simulated restarts after another fault, the same 16 pass the bound before and after ([K19](load-K19-simulated-amplification.md)); all have a tenth or more of foreign callers.
+
+**Cost.** One more byte in the gateways' reports, which 0.4.0 ignores. Unmarked requests are held after a restart as before, and so is everything for 20 s after a crash: a peer cannot tell that from a cut.
+A marking client whose connection was kept waiting by a cut that healed just as the new process opened is not held, unless it asks for room as ours does.

@@ -4,6 +4,7 @@ import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -65,9 +66,11 @@ final class DataPlacement {
         }
     }
 
+    /** An empty data folder may be a missing mount. */
     static boolean mayHaveData(Folder folder, Layout layout) {
         return !new Founding(folder).unstarted()
-                || layout.slots().stream().anyMatch(slot -> StoreSeats.hasRun(folder, slot));
+                || layout.slots().stream()
+                        .anyMatch(slot -> StoreSeats.hasRun(folder, slot) || Files.exists(folder.dataDir(slot)));
     }
 
     /** A map that came from running nodes since has run. */

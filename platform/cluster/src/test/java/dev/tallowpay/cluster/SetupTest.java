@@ -18,6 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SetupTest {
     @TempDir
@@ -112,10 +114,15 @@ class SetupTest {
                 .hasMessageContaining("cannot be moved to 2");
     }
 
-    @Test
-    void aGroupsReplicasMoveOneAtATime() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGroupsReplicasMoveOneAtATime(boolean onlyABareDataFolder) throws IOException {
         Cluster cluster = Cluster.init(dir, onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4"));
-        Launches.prepare(cluster.onHost("a"));
+        if (onlyABareDataFolder) {
+            Files.createDirectory(cluster.dataDir(cluster.slot("store-0")));
+        } else {
+            Launches.prepare(cluster.onHost("a"));
+        }
 
         assertThatThrownBy(() -> Cluster.init(dir, onHosts("a: 127.0.0.2, d: 127.0.0.5, e: 127.0.0.6")))
                 .isInstanceOf(InputException.class)
@@ -175,6 +182,19 @@ class SetupTest {
     }
 
     @Test
+    void aBareDataFolderOrAHandOutKeepsTheNumberOfShards() throws IOException {
+        Cluster mounted = Cluster.init(dir.resolve("mounted"), Topology.load("tiny"));
+        Files.createDirectory(mounted.dataDir(mounted.slot("store-0")));
+        Topology three = onHosts("a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4");
+        Cluster handedOut = Cluster.init(dir.resolve("handed-out"), three);
+        Topology six = three.withTier(Tier.STORE, three.tier(Tier.STORE).withNodes(6, 0));
+
+        assertThatThrownBy(() -> Cluster.init(mounted.dir(), Topology.load("small")))
+                .hasMessageContaining("cannot be moved to 2");
+        assertThatThrownBy(() -> Cluster.init(handedOut.dir(), six)).hasMessageContaining("cannot be moved to 2");
+    }
+
+    @Test
     void aBasePortThatIsChangedBackGivesEveryNodeItsOldPorts() throws IOException {
         String text = "{gateway: %d, pricing: 1, ledger: 1, store: 3, base_port: %d}";
         Cluster.init(dir, topology(text.formatted(1, 20_000)));
@@ -229,11 +249,11 @@ class SetupTest {
     }
 
     private Topology onHost(String address) throws IOException {
-        return topology("{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {a: " + address + "}}");
+        return onHosts("a: " + address);
     }
 
     private Topology onHosts(String hosts) throws IOException {
-        return topology("{gateway: 1, pricing: 1, ledger: 1, store: 3, hosts: {" + hosts + "}}");
+        return topology("{gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: 20000, hosts: {" + hosts + "}}");
     }
 
     private static String stores(String... names) {

@@ -151,6 +151,9 @@
             <argLine>--enable-native-access=ALL-UNNAMED</argLine>
             <!-- Test classes run side by side, with eight cores for each: many start a cluster or keep to real time. -->
             <forkCount>0.125C</forkCount>
+            <environmentVariables>
+              <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

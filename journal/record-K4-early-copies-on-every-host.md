@@ -1,10 +1,20 @@
-# Open: every host set up again from the first hand-out founds the cluster again
+# Every host set up again from the first hand-out founded the cluster again
 
 **Found by** the developer of [the permit](record-K4-copied-folder-founds-again.md), as what it leaves.
 
-**How it shows.** A cluster of several hosts is handed out, serves, and is stopped. Every host is then given the first hand-out once more, without its volumes. `up` exits 0, and paid keys are `open`.
+**How it showed.** A cluster of several hosts is handed out, serves, and is stopped. Every host is then given the first hand-out once more, without its volumes. `up` exits 0, and paid keys are `open`.
 
-**Why it is not fixed.** The second start has the same files, commands and answers from all hosts as the first, so any rule that lets the first begin lets the second.
-Only something outside the folders could tell them apart: a permit that expires by the clock, or a further option to the first `up`. The first would only narrow the gap, and both break the documented first start. Neither was built.
+**Cause.** All that recorded the first start was in the folders that were replaced.
 
-**Test.** `harness/finds/record-K4-early-copies-on-every-host/run`, which is expected to fail.
+**Fix.** A permit that holds in copies has a random name. A launch that spends a seat of it also notes that in the user's state directory (`MachineRecord`), and a copy that meets such a note ends its permit.
+
+**Test.** `FoundingTest.aMachineThatIsGivenTheFirstCopyAgainFoundsNothing`, which failed before.
+
+**Cost.** An empty file for each seat of each cluster of several hosts. A first start that is given up cannot be tried again from the same hand-out: run `init` anew.
+
+**What was guessed wrongly.** The note was first named by the cluster's identity. That comes from the link key, which a user may bring along to a new cluster.
+
+**Still open: new machines.** If the store's machines are new as well, or have no state directory that lasts, and no other host has its folder, nothing is left that the first start has changed.
+Files, commands and every host's answers are then those of the true first start, which must begin. The clients' tokens do not help, for they can be minted before it.
+Only the clock differs, and the operator's knowledge. A permit that expires would stop a late first start and miss an early second one. A further option to the first `up` would break
+the documented first start, and a script that sets machines up would give it both times. `harness/finds/record-K4-early-copies-on-new-machines/run` shows it.

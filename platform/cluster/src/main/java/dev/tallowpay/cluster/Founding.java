@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 record Founding(Folder folder) {
     private static final String UNSTARTED = "unstarted";
     private static final String FOR_COPIES = "for-copies";
+    private static final String NAME = "permit-";
     private static final String HOLDER = "holder-";
 
     /** Not named as the nodes are, since the copy for a host leaves out whatever is named like a data folder. */
@@ -32,6 +35,9 @@ record Founding(Folder folder) {
         List<Path> seats = map.inForce(Tier.STORE).stream().map(this::entry).toList();
         folder.write(entry(UNSTARTED), "");
         if (map.machines().size() > 1) {
+            if (machineRecord().isEmpty()) {
+                folder.write(entry(NAME + UUID.randomUUID()), "");
+            }
             folder.write(entry(FOR_COPIES), "");
         } else {
             keepFromCopies();
@@ -72,9 +78,15 @@ record Founding(Folder folder) {
         return store.tier() == Tier.STORE && Files.exists(entry(store.posting()));
     }
 
+    /** Whether another copy of the permit has launched the seat here. */
+    boolean wasSpentOnThisMachine(Slot store) {
+        return machineRecord().filter(record -> record.has(store) && holds()).isPresent();
+    }
+
     void spend(Slot store) {
         if (lists(store)) {
             folder.delete(entry(store.posting()));
+            machineRecord().ifPresent(record -> record.add(store));
             if (entries(SEAT).findAny().isEmpty()) {
                 end();
             }
@@ -84,6 +96,11 @@ record Founding(Folder folder) {
     /** The cluster has run. */
     void end() {
         folder.delete(folder.founding());
+    }
+
+    /** Only a permit that holds in copies has a name, and so a record. */
+    private Optional<MachineRecord> machineRecord() {
+        return entries(NAME).map(Founding::name).sorted().findFirst().map(MachineRecord::new);
     }
 
     private boolean holds() {

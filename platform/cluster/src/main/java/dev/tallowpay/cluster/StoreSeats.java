@@ -64,7 +64,9 @@ final class StoreSeats {
     /** A permit that these nodes have outlived came with an early copy of the folder. */
     static void endFoundingIfBegun(Folder folder, List<Slot> slots) {
         Founding founding = new Founding(folder);
-        if (slots.stream().anyMatch(slot -> (founding.lists(slot) || founding.unstarted()) && hasRun(folder, slot))) {
+        if (slots.stream()
+                .anyMatch(slot -> (founding.lists(slot) || founding.unstarted())
+                        && (hasRun(folder, slot) || founding.wasSpentOnThisMachine(slot)))) {
             founding.end();
         }
     }

@@ -72,6 +72,31 @@ class FoundingTest {
     }
 
     @Test
+    void aMachineThatIsGivenTheFirstCopyAgainFoundsNothing() throws IOException {
+        Path master = initOnTwoHosts();
+        Path db = dir.resolve("db");
+        Folders.copy(master, db);
+        assertThat(Launches.prepare(Cluster.open(db).onHost("db"))).isEqualTo(GROUP);
+
+        Folders.delete(db);
+        Folders.copy(master, db);
+
+        assertThat(Launches.prepare(Cluster.open(db).onHost("db"))).isEmpty();
+    }
+
+    @Test
+    void aNewClusterWithTheKeysOfAnEarlierOneBeginsOnTheSameMachine() throws IOException {
+        Path master = initOnTwoHosts();
+        Launches.prepare(Cluster.open(master).onHost("db"));
+        byte[] linkKey = Files.readAllBytes(master.resolve("link.key"));
+        Folders.delete(master);
+        Files.write(Files.createDirectory(master).resolve("link.key"), linkKey);
+
+        assertThat(Launches.prepare(Cluster.open(initOnTwoHosts()).onHost("db")))
+                .isEqualTo(GROUP);
+    }
+
+    @Test
     void aPermitThatIsCopiedOverAFolderThatHasRunIsVoid() throws IOException {
         Path master = initOnTwoHosts();
         Path db = dir.resolve("db");

@@ -6,4 +6,9 @@
 
 **Cause.** From the code: the copy starts again, and the target must first discard the old one. `Unloading.collect` scans the slot from its start each time, and `Growth.see` sees no progress meanwhile.
 
-**Still open.** No fix has been tried. `harness/finds/shape-K37-move-stands-still/run` shows it.
+**Fix.** The source counts the receipts of all its copies, so each step of discarding shows as progress. The target goes on from the last key that it discarded, and no longer
+walks over all the deleted ones at each step. That position is kept in memory only: a replica without it finds the same keys.
+
+**Test.** `BrokenCopyTest.eachStepOfDiscardingTheOldCopyShowsAsProgress`, which failed before. The position is covered only by the tests that no row of an old copy survives.
+
+**Cost.** None.

@@ -25,6 +25,9 @@ final class Departures {
     private long exportTerm;
     private long advancedMillis;
 
+    /** Of all copies, since each step in which the target discards an old one is the opening of another. */
+    private long receipts;
+
     Departures(Holdings holdings, Links links, Supplier<Export> exports) {
         this.holdings = holdings;
         this.links = links;
@@ -53,8 +56,7 @@ final class Departures {
                     .setTarget(holdings.target())
                     .setSlots(holdings.leaving().toBytes()));
             if (export != null) {
-                giving.setUncopiedBytes(export.uncopiedBytes())
-                        .setShipments(export.underWay().getSequence());
+                giving.setUncopiedBytes(export.uncopiedBytes()).setShipments(receipts);
             }
         }
         return giving.build();
@@ -81,6 +83,7 @@ final class Departures {
             return Shipment.getDefaultInstance();
         }
         if (export != null && export.awaits(receipt)) {
+            receipts++;
             if (export.shipNext(receipt)) {
                 return export.underWay();
             }

@@ -19,6 +19,9 @@ final class Unloading {
     private final PaidKeys paid;
     private final Owners owners;
 
+    /** Its slot has nothing to discard before this key. A replica that has forgotten it finds the same keys, more slowly. */
+    private byte @Nullable [] lastDiscarded;
+
     Unloading(Storage storage, Accounts accounts, PaidKeys paid, Owners owners) {
         this.storage = storage;
         this.accounts = accounts;
@@ -46,6 +49,7 @@ final class Unloading {
                         && shipment.getPricesList().stream()
                                 .allMatch(row -> awaited.contains(Shelves.slotOfRow(row.getName()))),
                 "a shipment holds data of other slots");
+        lastDiscarded = null;
         for (int i = 0; i < keys.size(); i++) {
             Shipment.Entry entry = shipment.getEntries(i);
             write(keys.get(i), entry.hasValue() ? entry.getValue() : null);
@@ -74,6 +78,7 @@ final class Unloading {
         List<byte[]> keys = new ArrayList<>();
         int[] left = slots.stream().dropWhile(slot -> collect(slot, keys)).toArray();
         keys.forEach(key -> write(key, null));
+        lastDiscarded = keys.isEmpty() ? null : keys.getLast();
         return Slots.of(IntStream.of(left));
     }
 
@@ -83,7 +88,7 @@ final class Unloading {
             storage.table()
                     .scan(
                             bucket,
-                            bucket,
+                            lastDiscarded != null && StorageKeys.slot(lastDiscarded) == slot ? lastDiscarded : bucket,
                             (key, _) ->
                                     StorageKeys.isOfAShelf(key) || (keys.size() < DISCARDED_AT_ONCE && keys.add(key)));
         }

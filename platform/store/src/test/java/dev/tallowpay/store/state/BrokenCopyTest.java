@@ -11,10 +11,13 @@ import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +61,27 @@ class BrokenCopyTest {
         carrier.finish();
 
         assertThat(target.find(OWNER, scan("", "", 10)).getRowsList()).isEmpty();
+    }
+
+    @Test
+    void eachStepOfDiscardingTheOldCopyShowsAsProgress() {
+        IntStream.range(0, 35_000)
+                .forEach(row ->
+                        source.decide(transaction(OWNER, applying(put("r" + row, ByteString.EMPTY, 1, false)))));
+        carrier.untilAGrant();
+        source.beginTerm();
+
+        List<Long> shown = new ArrayList<>();
+        for (ShipmentReceipt receipt = ShipmentReceipt.getDefaultInstance(); !receipt.getTaken(); ) {
+            receipt = carrier.deliver(carrier.advance(receipt));
+            shown.add(source.ask(StoreRequest.newBuilder()
+                            .setGive(Move.getDefaultInstance())
+                            .build())
+                    .getGiving()
+                    .getShipments());
+        }
+
+        assertThat(shown).hasSizeGreaterThan(3).doesNotHaveDuplicates();
     }
 
     @Test

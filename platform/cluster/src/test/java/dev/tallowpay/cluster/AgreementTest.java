@@ -1,7 +1,9 @@
 package dev.tallowpay.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.map.BallotBox;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Machine;
@@ -97,6 +99,31 @@ class AgreementTest {
                 .allMatch(map -> map.isRivalOf(onA) && map.lineage().isSplitFrom(onA.lineage()));
         assertThat(new Agreement(map -> map, Set.of(), random).attempt(onA, motion -> votes(HOSTS, motion)))
                 .isEqualTo(new Agreement.Rival("b"));
+    }
+
+    /** A known issue: to each side, a cut looks just like hosts that are off. */
+    @Test
+    void expectedToFailAFalseWordOnBothSidesOfACutGivesAVersionOneMap() {
+        Agreement.Outcome onA = attempt(reseat(1, "a"), Set.of("b", "c"), "a");
+        Agreement.Outcome onB = attempt(reseat(0, "b"), Set.of("a", "c"), "b");
+
+        assertThatThrownBy(() -> assertNotBothMade(onA, onB)).isInstanceOf(AssertionError.class);
+    }
+
+    /** A known issue: nothing on b or c then tells that c has voted. */
+    @Test
+    void expectedToFailAHostThatStartsFromAnOldMapGivesAVersionOneMap() throws IOException {
+        Folders.copy(dir.resolve("c"), dir.resolve("old"));
+        Agreement.Outcome withA = attempt(reseat(1, "a"), Set.of(), "a", "c");
+        Folders.delete(dir.resolve("c"));
+        Folders.copy(dir.resolve("old"), dir.resolve("c"));
+        Agreement.Outcome withB = attempt(reseat(0, "b"), Set.of(), "b", "c");
+
+        assertThatThrownBy(() -> assertNotBothMade(withA, withB)).isInstanceOf(AssertionError.class);
+    }
+
+    private static void assertNotBothMade(Agreement.Outcome one, Agreement.Outcome other) {
+        assertThat(List.of(one, other)).anyMatch(outcome -> !(outcome instanceof Agreement.Made));
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.tallowpay.node;
 import dev.tallowpay.node.map.MapFollower;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.Placement;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -60,6 +62,9 @@ final class Health {
         facts.put("state", state());
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
         facts.put("map", map.versionInUse());
+        if (node.self().tier() == Tier.GATEWAY) {
+            facts.put("shards", Placement.of(node.roster().slots()).shards());
+        }
         List<String> unresolved = map.unresolved();
         if (!unresolved.isEmpty()) {
             facts.put("unresolved", unresolved);

@@ -36,6 +36,7 @@ public final class Membership {
             Thread.ofPlatform().name("keys").daemon().factory());
     private final Peer self;
     private final TokenKeyWitness witness;
+    private final PeerConsoles consoles;
     private final TokenKeyCheck check;
     private volatile Supplier<Roster> rosters;
     private volatile boolean founded;
@@ -49,7 +50,8 @@ public final class Membership {
         this.self = self;
         rosters = () -> roster;
         witness = new TokenKeyWitness(config.tokenKey(), tokenKeys::prints, this::hostHasGateway, thread);
-        check = new TokenKeyCheck(() -> rosters.get(), linkKeys, config.tls());
+        consoles = new PeerConsoles(linkKeys, config.tls());
+        check = new TokenKeyCheck(() -> rosters.get(), consoles);
     }
 
     /** For the hashes that nodes compare, and that callers must not predict. It is never rotated. */
@@ -59,6 +61,10 @@ public final class Membership {
 
     Credentials credentials() {
         return new Credentials(linkKeys.get(), terms.toString());
+    }
+
+    PeerConsoles consoles() {
+        return consoles;
     }
 
     TokenKeys tokenKeys() {

@@ -87,6 +87,7 @@ final class RunningNode {
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
             LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");
             tokenKey.awaitFirstAnswer();
+            new SlotWatch(rpc::roster, membership.consoles(), moved -> map.learn(moved, rpc)).start();
         }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
@@ -97,6 +98,7 @@ final class RunningNode {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
             case "map" -> map.answer(rpc, words.subList(1, words.size()));
             case "vote" -> map.vote(words.subList(1, words.size()));
+            case "reach" -> Reach.answer(self.address().getAddress(), words.subList(1, words.size()));
             case "membership" -> membership.answer(words.subList(1, words.size()));
             default -> role.console().answer(words);
         });

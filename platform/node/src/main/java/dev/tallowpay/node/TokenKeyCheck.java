@@ -2,12 +2,10 @@ package dev.tallowpay.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,9 +15,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a gateway from serving with a token key that is not the cluster's. The cluster's is the one that the hosts of two
@@ -83,16 +78,13 @@ final class TokenKeyCheck {
     }
 
     private final Supplier<Roster> rosters;
-    private final Supplier<List<byte[]>> linkKeys;
-    private final NodeConfig.@Nullable Tls tls;
+    private final PeerConsoles consoles;
     private final CompletableFuture<Boolean> asked = new CompletableFuture<>();
-    private @Nullable SSLContext context;
     private volatile boolean passed;
 
-    TokenKeyCheck(Supplier<Roster> rosters, Supplier<List<byte[]>> linkKeys, NodeConfig.@Nullable Tls tls) {
+    TokenKeyCheck(Supplier<Roster> rosters, PeerConsoles consoles) {
         this.rosters = rosters;
-        this.linkKeys = linkKeys;
-        this.tls = tls;
+        this.consoles = consoles;
     }
 
     /** For a gateway. It ends the process if the store's hosts know another token key. */
@@ -161,22 +153,10 @@ final class TokenKeyCheck {
     }
 
     private Opinion ask(Peer node, Question question, Duration patience) {
-        try (ConsoleClient console = ConsoleClient.connect(node, linkKeys.get(), context(), patience)) {
-            return Opinion.of(console.ask(question.words()));
+        try {
+            return Opinion.of(consoles.ask(node, patience, question.words()));
         } catch (IOException silent) {
             return Opinion.SILENT;
         }
-    }
-
-    /** Most nodes never need it. */
-    private synchronized @Nullable SSLContext context() {
-        if (context == null && tls != null) {
-            try {
-                context = TlsContexts.console(tls.authority(), tls.link());
-            } catch (SSLException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        return context;
     }
 }

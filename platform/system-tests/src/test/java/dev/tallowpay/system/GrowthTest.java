@@ -2,20 +2,30 @@ package dev.tallowpay.system;
 
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.cut.Books;
+import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.system.Shoppers.Order;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +66,42 @@ class GrowthTest extends CommandTest {
             try (TestCluster restored = TestCluster.up(Cluster.open(dir.resolve("new")))) {
                 assertCharged(restored, orders, takings);
             }
+        }
+    }
+
+    @Test
+    void aGatewayLearnsOfAMoveThatNoCommandSawEnd() throws IOException {
+        Topology tiny = Topology.load("tiny");
+        Topology grown = tiny.withTier(Tier.STORE, tiny.tier(Tier.STORE).withNodes(6, 0));
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster control = cluster.control();
+            Reshaping apply = new Reshaping(control, grown, Set.of(), said -> {
+                if (said.startsWith("Moving")) {
+                    throw new CancellationException();
+                }
+            });
+            assertThatThrownBy(apply::run).isInstanceOf(CancellationException.class);
+            Move move = Move.newBuilder()
+                    .setTarget(1)
+                    .setSlots(Slots.of(IntStream.of(7)).toBytes())
+                    .build();
+
+            Eventually.until("the source to take the move", () -> {
+                try (ConsoleClient source = new Consoles(control).connect(cluster.leader(0), Duration.ofSeconds(10))) {
+                    return source.ask("give", HexFormat.of().formatHex(move.toByteArray())).length > 0;
+                } catch (IOException deposed) {
+                    return false;
+                }
+            });
+
+            Eventually.until(
+                    "the gateway to know of two shards",
+                    () -> control.status(List.of(cluster.gateway(0)))
+                                    .getFirst()
+                                    .facts()
+                                    .path("shards")
+                                    .asInt()
+                            == 2);
         }
     }
 

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Directory;
+import dev.tallowpay.cluster.Launch;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +66,59 @@ class StoreHostTest extends CommandTest {
         tallowpay("apply", "--dir", s.dir()).ok();
 
         assertThat(s.localSlots()).hasSize(3).allMatch(s::runs);
+    }
+
+    @Test
+    void runningNodesDoNotVoteFromAnOldCopyOfTheMap() throws IOException {
+        Cluster stale = Cluster.open(dir.resolve("g"));
+        MapFolder maps = new MapFolder(dir.resolve("s/map"));
+        Cluster s = Cluster.open(dir.resolve("s"));
+        Directory directory = new Directory(s);
+        ClusterMap decided = directory.change(map -> map.with(map.machines().reversed(), map.postings(), map.slots()));
+        directory.tell(s.slots());
+        // Each node writes the map that it is told before it is told the next.
+        directory.tell(s.slots());
+        Folders.delete(maps.dir());
+        maps.prefer(stale.map());
+
+        assertThat(new Directory(stale).change(map -> map)).isEqualTo(decided);
+    }
+
+    @Test
+    void aNewNodeIsNotListedWhileItsCallersCannotReachIt() throws IOException {
+        Path wrongNames = Files.writeString(dir.resolve("hosts"), "127.0.0.9 localhost\n");
+        Cluster g = Cluster.open(dir.resolve("g"))
+                .launching(_ -> new Launch(
+                        Launch.PRODUCTION.mainClass(),
+                        List.of("-Djdk.net.hosts.file=" + wrongNames),
+                        Map.of(),
+                        List.of()));
+        g.kill(List.of(g.slot("gateway-0")));
+        g.up();
+        Path next = storeAt("127.0.0.3");
+        Files.writeString(
+                next,
+                Files.readString(next)
+                        .replace("pricing: 1", "pricing: 2")
+                        .replace("}}}", "}, p: {address: localhost, tiers: [pricing]}}}"));
+        Path p = Files.createDirectory(dir.resolve("p"));
+        Shell.run(
+                        "cp",
+                        "-a",
+                        g.dir().resolve("map"),
+                        g.dir().resolve("topology.yaml"),
+                        g.dir().resolve("link.key"),
+                        g.dir().resolve("token.key"),
+                        p)
+                .ok();
+        Reshaping apply = new Reshaping(Cluster.open(p).asHost("p"), Topology.load(next.toString()), Set.of(), said -> {
+            if (said.startsWith("In service") || said.contains("a route")) {
+                throw new CancellationException(said);
+            }
+        });
+
+        assertThatThrownBy(apply::run).hasMessageContaining("a route from gateway-0 on g to pricing-1 at localhost");
+        assertThat(Cluster.open(p).map().inForce(Tier.PRICING)).hasSize(1);
     }
 
     private Path storeAt(String address) throws IOException {

@@ -9,7 +9,9 @@ import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
 import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -59,15 +61,17 @@ final class Steps {
             Census census = new Census(cluster, consoles, awaited);
             restarted.removeIf(census::ready);
             restarted.retainAll(map.postings());
-            if (!(list(map, census) || dropLeavers(map) || beginMove(map) || awaited.isEmpty())) {
-                waitFor(awaited, census);
+            List<Posting> ready = map.arrivals().stream().filter(census::ready).toList();
+            Map<Posting, String> cutOff = new Routes(cluster, consoles).lacking(map, ready);
+            Predicate<Posting> usable = node -> node.spare() || (ready.contains(node) && !cutOff.containsKey(node));
+            if (!(list(map, usable) || dropLeavers(map) || beginMove(map) || awaited.isEmpty())) {
+                waitFor(awaited, census, cutOff.values());
                 directory.refresh();
             }
         }
     }
 
-    private boolean list(ClusterMap map, Census census) {
-        Predicate<Posting> ready = node -> node.spare() || census.ready(node);
+    private boolean list(ClusterMap map, Predicate<Posting> ready) {
         List<Posting> due = new ArrayList<>();
         for (boolean stores : List.of(false, true)) {
             // Together, so that indexes have no gaps and callers divide the tiers anew only once.
@@ -152,10 +156,10 @@ final class Steps {
         return others.stream().allMatch(new Census(cluster, consoles, others)::ready);
     }
 
-    private void waitFor(List<Posting> awaited, Census census) {
-        List<String> obstacles = awaited.stream()
-                .filter(node -> !census.ready(node))
-                .map(census::describe)
+    private void waitFor(List<Posting> awaited, Census census, Collection<String> missingRoutes) {
+        List<String> obstacles = Stream.concat(
+                        awaited.stream().filter(node -> !census.ready(node)).map(census::describe),
+                        missingRoutes.stream().sorted())
                 .toList();
         if (census.copying()) {
             patience.renew();
@@ -165,7 +169,8 @@ final class Steps {
                     obstacles,
                     () -> Census.ofStores(cluster)
                             .remedy(cluster.dir())
-                            .orElse("Run 'apply' on every host; it goes on from here."));
+                            .orElse((missingRoutes.isEmpty() ? "" : "Check the firewalls and the hosts' names. ")
+                                    + "Run 'apply' on every host; it goes on from here."));
         }
     }
 

@@ -14,7 +14,7 @@ final class Plan {
     /** It depends on the placement alone, so a growth that was interrupted goes on as it would have. */
     static Optional<Step> next(Placement placement, int shards) {
         int[] surplus = IntStream.range(0, shards)
-                .map(shard -> placement.slotsOf(shard).size() - share(shard, shards))
+                .map(shard -> placement.surplus(shard, shards))
                 .toArray();
         for (int source = 0; source < shards; source++) {
             for (int target = source + 1; target < shards && surplus[source] > 0; target++) {
@@ -26,9 +26,5 @@ final class Plan {
             }
         }
         return Optional.empty();
-    }
-
-    private static int share(int shard, int shards) {
-        return Placement.SLOTS / shards + (shard < Placement.SLOTS % shards ? 1 : 0);
     }
 }

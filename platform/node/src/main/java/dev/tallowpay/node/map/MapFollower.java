@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.RpcNode;
+import dev.tallowpay.rpc.SlotTable;
+import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -14,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,8 +39,12 @@ public final class MapFollower {
     private final Peer self;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("map").daemon().factory());
+
+    /** What the store has said of its slots, which the map may lack. It belongs to that thread. */
+    private Placement moved = new Placement(1);
+
     private volatile int versionInUse;
-    private volatile byte[] newest = {};
+    private volatile byte[] newest;
 
     public MapFollower(MapFolder folder, Posting own) throws IOException {
         this.folder = folder;
@@ -48,6 +55,7 @@ public final class MapFollower {
                 .orElseThrow(() -> new IOException("the cluster's map has no " + own.name() + " here any more"));
         self = view.self();
         versionInUse = first.version();
+        newest = MapText.format(first).getBytes(UTF_8);
     }
 
     public Peer self() {
@@ -79,14 +87,13 @@ public final class MapFollower {
     public void follow(RpcNode rpc, IntConsumer exit) {
         Runnable dismissal = () -> exit.accept(0);
         long stamp = first.stamp();
-        byte[] text = MapText.format(first).getBytes(UTF_8);
+        byte[] text = newest;
         rpc.loop().execute(() -> {
             rpc.maps().judgeBy((next, held) -> judge(next, lineage(held), exit));
             rpc.maps().onNewer(next -> {
                 newest = next;
                 thread.execute(() -> adopt(next, rpc, dismissal));
             });
-            newest = text;
             names.onFound(() -> thread.execute(() -> adopt(newest, rpc, dismissal)));
             rpc.maps().offer(stamp, text);
         });
@@ -106,11 +113,22 @@ public final class MapFollower {
                         rpc.loop());
     }
 
+    /** Puts these moves into this node's rosters from now on, though not into the map. */
+    public void learn(Placement news, RpcNode rpc) {
+        thread.execute(() -> {
+            moved = moved.merge(news);
+            rosterOf(parse(newest)).ifPresent(roster -> rpc.loop().execute(() -> rpc.follow(roster)));
+        });
+    }
+
     /** The console's command for a {@link Motion}. */
     public CompletableFuture<byte[]> vote(List<String> words) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
+                        // The folder may have gone back to an old copy, and forgotten its votes for what this node has
+                        // seen decided.
+                        folder.offer(parse(newest));
                         return new BallotBox(folder)
                                 .cast(Motion.parse(words))
                                 .format()
@@ -164,8 +182,8 @@ public final class MapFollower {
         if (!Arrays.equals(text, newest)) {
             return;
         }
-        ClusterMap map = MapText.parse(new String(text, UTF_8));
-        view.rosterOf(map)
+        ClusterMap map = parse(text);
+        rosterOf(map)
                 .ifPresentOrElse(
                         roster -> rpc.loop().execute(() -> {
                             rpc.follow(roster);
@@ -184,8 +202,19 @@ public final class MapFollower {
         }
     }
 
+    private Optional<Roster> rosterOf(ClusterMap map) {
+        Placement listed = Placement.of(map.slots());
+        Placement known = listed.merge(moved);
+        return view.rosterOf(
+                known.equals(listed) ? map : map.with(new SlotTable(map.slots().foundingShards(), known.toBytes())));
+    }
+
+    private static ClusterMap parse(byte[] text) {
+        return MapText.parse(new String(text, UTF_8));
+    }
+
     private void leaveUnlessListedAgain(Runnable dismissal) {
-        if (!view.hasPlaceIn(MapText.parse(new String(newest, UTF_8)))) {
+        if (!view.hasPlaceIn(parse(newest))) {
             LOG.log(Level.INFO, "the cluster's map has no place for this node any more");
             dismissal.run();
         }

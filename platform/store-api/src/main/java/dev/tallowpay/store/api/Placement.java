@@ -101,6 +101,11 @@ public final class Placement {
         return Slots.of(IntStream.range(0, SLOTS).filter(slot -> shards[slot] == shard));
     }
 
+    /** How many slots the shard has over its share, once a cluster has grown to so many shards. */
+    public int surplus(int shard, int among) {
+        return slotsOf(shard).size() - SLOTS / among - (shard < SLOTS % among ? 1 : 0);
+    }
+
     /** All that either table knows. */
     public Placement merge(Placement other) {
         return new Placement(slot -> Math.max(shards[slot], other.shards[slot]));

@@ -30,10 +30,20 @@ final class RestoreCommand implements Callable<Integer> {
         System.out.printf(
                 "Restored %s as of %s. Start it with 'up'.%n"
                         + "Later writes are forgotten, acknowledged or not, and their keys are open again: a caller who"
-                        + " repeats one is charged anew, and a key that was closed or declined can take effect.%n"
-                        + "The token keys are those of %s. If a rotation has not reached that folder, put the cluster's"
-                        + " newest keys in their place before 'up'.%n",
-                dir, restored.began(), restored.keysFrom());
+                        + " repeats one is charged anew, and a key that was closed or declined can take effect.%n",
+                dir, restored.began());
+        if (restored.seeded() < restored.storeNodes()) {
+            System.out.printf(
+                    "It has the data of %d of the %d store nodes; the others belong on other machines. Each host needs"
+                            + " 'restore --host', in its own copy of one folder from 'init'.%n",
+                    restored.seeded(), restored.storeNodes());
+        }
+        System.out.println(restored.keysFrom()
+                        .map(place -> "The token keys are those of " + place
+                                + ". If a rotation has not reached that folder, put")
+                        .orElse(
+                                "Every token key that was found has been retired, so this folder has a new one. Issue new tokens, or put")
+                + " the cluster's newest keys in their place before 'up'.");
         return ExitCode.OK;
     }
 }

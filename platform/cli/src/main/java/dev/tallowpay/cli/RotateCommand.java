@@ -2,7 +2,7 @@ package dev.tallowpay.cli;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Rotation;
-import dev.tallowpay.cluster.cut.KnownBackups;
+import dev.tallowpay.cluster.cut.KeyNews;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,12 +27,13 @@ final class RotateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Cluster cluster = dir.openOriginal();
+        KeyNews news = new KeyNews(cluster);
         try {
             change(new Rotation(cluster, key));
         } finally {
             // A step that fails may have changed the keys all the same.
             if (key == Rotation.Key.TOKEN) {
-                KnownBackups.updateKeys(cluster).forEach(System.err::println);
+                news.spread().forEach(System.err::println);
             }
         }
         return ExitCode.OK;

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 
@@ -67,6 +68,27 @@ public final class Conformity {
         }
     }
 
+    /** The fingerprints of those that any accepts; none if no gateway answers. */
+    public Set<String> tokenKeysOfGateways() {
+        Consoles consoles = new Consoles(cluster);
+        List<Slot> gateways =
+                witnesses().stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
+        return Consoles.each(gateways, gateway -> {
+                    try {
+                        return tokenKeysIn(consoles.ask(gateway, PATIENCE, "membership"));
+                    } catch (IOException silent) {
+                        return List.<String>of();
+                    }
+                })
+                .stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<String> tokenKeysIn(JsonNode membership) {
+        return List.of(membership.path(TOKEN_KEY).asText().split(" ", -1));
+    }
+
     /** Whether this host uses no token key, and may have been left with an old one by release 0.4.0. */
     boolean tokenKeyInDoubt() {
         try {
@@ -118,7 +140,7 @@ public final class Conformity {
                 && !tokenKeyInDoubt()) {
             boolean accepted = tokenKeys()
                     .fit(
-                            List.of(theirs.get(TOKEN_KEY).asText().split(" ", -1)),
+                            tokenKeysIn(theirs),
                             theirs.path(TOKEN_KEY + ".previous").asText());
             findings.add(new Finding(witness, TOKEN_KEY, accepted ? "" : "another " + TOKEN_KEY));
         }

@@ -47,7 +47,10 @@ public final class Seeding implements AutoCloseable {
             }
             requireSameBlueprint(folder, blueprint, lock);
             Folders.sync(folder.dir());
-            blueprint.tokenKeys().writeTo(folder);
+            // With none, the folder has the key that init makes, which all its hosts share.
+            if (!blueprint.tokenKeys().byName().isEmpty()) {
+                blueprint.tokenKeys().writeTo(folder);
+            }
             Cluster whole = folder.initialised() ? Cluster.open(dir) : create(folder, blueprint);
             folder.keep(whole.map().with(blueprint.slotTable()));
             whole.reload();
@@ -67,6 +70,10 @@ public final class Seeding implements AutoCloseable {
         if (Files.exists(folder.restoring())) {
             throw new InputException("the restore into " + folder.dir() + " has not finished; run it again");
         }
+    }
+
+    public Cluster cluster() {
+        return cluster;
     }
 
     public List<Slot> stores() {
@@ -94,6 +101,12 @@ public final class Seeding implements AutoCloseable {
     }
 
     public void finish() throws IOException {
+        // Or a copy of this folder would begin the shards that have no replica here empty.
+        folder.locked(() -> {
+            new Founding(folder).end();
+            Manifest.write(folder, cluster.slots(), new Processes(folder));
+            return folder;
+        });
         Files.delete(folder.restoring());
         Folders.sync(folder.dir());
     }

@@ -10,7 +10,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * All the token keys that a cluster accepts: the one in use, and those of a rotation under way.
@@ -33,6 +36,28 @@ public record TokenKeyFiles(Map<String, String> byName) {
         } catch (IOException gone) {
             return Optional.empty();
         }
+    }
+
+    public Set<String> fingerprints() {
+        return byName.values().stream().map(TokenKeyFiles::fingerprint).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The fingerprints of all but the next key, which gateways may not have read yet. */
+    public Set<String> broughtIntoUse() {
+        Map<String, String> used = new TreeMap<>(byName);
+        used.remove(new RotatingKey(Path.of(IN_USE)).next().toString());
+        return new TokenKeyFiles(used).fingerprints();
+    }
+
+    /** Empty if the key in use is among these fingerprints. */
+    public Optional<TokenKeyFiles> without(Set<String> retired) {
+        Map<String, String> left = new TreeMap<>(byName);
+        left.values().removeIf(key -> retired.contains(fingerprint(key)));
+        return left.containsKey(IN_USE) ? Optional.of(new TokenKeyFiles(left)) : Optional.empty();
+    }
+
+    private static String fingerprint(String encoded) {
+        return RotatingKey.fingerprint(Base64.getDecoder().decode(encoded));
     }
 
     static boolean isOne(String name) {

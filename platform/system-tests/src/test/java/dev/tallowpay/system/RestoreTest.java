@@ -1,5 +1,7 @@
 package dev.tallowpay.system;
 
+import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +13,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RestoreTest extends CommandTest {
+    private static final long SAMPLE_CREDIT = 100_000_000;
     private static final String CHECKOUT = """
             {"merchant": "m1", "items": [{"sku": "a", "quantity": 1}], "expected_total": 100}""";
 
@@ -74,6 +78,106 @@ class RestoreTest extends CommandTest {
         assertThat(restoredKeys(generation, "by-the-backup")).isEqualTo(latest);
     }
 
+    @Test
+    void aKeyThatARestoredClusterRetiredStaysRetiredUnlessTheOriginalLivesOn() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            asUser("ann", "backup", "--dir", d, "--out", b);
+            asUser("ann", "restore", "--from", b, "--dir", dir.resolve("heir"));
+            TokenKeyFiles latest = rotated("ann", "heir");
+            Folders.delete(dir.resolve("heir"));
+
+            assertThat(restoredKeys("bob", b, "again")).isEqualTo(latest);
+            TokenKeyFiles later = rotated("bob", "again");
+            assertThat(restoredKeys("eve", b, "third")).isEqualTo(later);
+
+            asUser("ann", "backup", "--dir", d, "--out", b);
+            assertThat(restoredKeys("ann", b, "after-trials")).isEqualTo(TokenKeyFiles.of(cluster.control()));
+        }
+    }
+
+    @Test
+    void aRetirementReachesTheBackupsOfAllForebears() throws IOException {
+        Path first = sample();
+        asUser("ann", "restore", "--from", first, "--dir", dir.resolve("heir"));
+        try (TestCluster heir = TestCluster.up(Cluster.open(dir.resolve("heir")))) {
+            asUser("ann", "backup", "--dir", heir.control().dir(), "--out", dir.resolve("second"));
+        }
+        asUser("bob", "restore", "--from", dir.resolve("second"), "--dir", dir.resolve("grandchild"));
+        TokenKeyFiles latest = rotated("bob", "grandchild");
+
+        assertThat(restoredKeys("eve", first, "again")).isEqualTo(latest);
+    }
+
+    @Test
+    void anOldCopyThatNamesNoFolderThatIsLeftRevivesNoKey() throws IOException {
+        Path b = sample();
+        Path old = dir.resolve("old");
+        copy(b, old);
+        TokenKeyFiles leaked = restoredKeys("ann", b, "d");
+        TokenKeyFiles latest = rotated("ann", "d");
+        Folders.delete(b);
+        assertThat(restoredKeys("ann", old, "by-the-folder")).isEqualTo(latest);
+
+        Folders.delete(dir.resolve("d"));
+        assertThat(restoredKeys("ann", old, "by-itself").fingerprints())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(leaked.fingerprints());
+    }
+
+    @Test
+    void aBackupFromAHostThatMissedARotationRevivesNoKey() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        String retired = "r".repeat(64);
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            // Running nodes keep their key.
+            Files.writeString(d.resolve("token.key"), retired);
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        asUser("bob", "restore", "--from", b, "--dir", dir.resolve("new"));
+
+        assertThat(dir.resolve("new/token.key")).content().isNotEqualTo(retired);
+    }
+
+    @Test
+    void aFolderThatWentBackToAnOldCopyDoesNotOutrankTheBackup() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        TokenKeyFiles latest;
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            cluster.control().down();
+            copy(d, dir.resolve("snapshot"));
+            latest = rotated("ann", "d");
+            cluster.control().up();
+            asUser("ann", "backup", "--dir", d, "--out", b);
+        }
+        Folders.delete(d);
+        Files.move(dir.resolve("snapshot"), d);
+
+        assertThat(restoredKeys("bob", b, "new")).isEqualTo(latest);
+    }
+
+    @Test
+    void aFolderThatWasRestoredForAHostWithoutReplicasBeginsNoShard() throws IOException {
+        Path app = dir.resolve("app");
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 1, pricing: 1, ledger: 1, store: 6, opening_credit: %d, base_port: %d, hosts: {
+                  app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
+                """.formatted(SAMPLE_CREDIT, freeBasePort()));
+        tallowpay("init", "--dir", app, "--topology", topology).ok();
+
+        assertThat(tallowpay("restore", "--from", sample(), "--dir", app, "--host", "app")
+                        .ok())
+                .contains("0 of the 6 store nodes");
+
+        copy(app, dir.resolve("db"));
+        Cluster db = Cluster.open(dir.resolve("db")).onHost("db");
+        db.start(db.localSlots());
+        assertThatThrownBy(() -> db.awaitReady(Duration.ofMinutes(2))).hasMessageContaining("are empty");
+    }
+
     /** With one group, nothing else knows of the rollback. */
     @Test
     void aBackupIsNotReplacedByOlderData() throws IOException {
@@ -102,6 +206,23 @@ class RestoreTest extends CommandTest {
     private TokenKeyFiles restoredKeys(Path backup, String name) throws IOException {
         tallowpay("restore", "--from", backup, "--dir", dir.resolve(name)).ok();
         return TokenKeyFiles.of(Cluster.open(dir.resolve(name)));
+    }
+
+    private TokenKeyFiles restoredKeys(String user, Path backup, String name) throws IOException {
+        asUser(user, "restore", "--from", backup, "--dir", dir.resolve(name));
+        return TokenKeyFiles.of(Cluster.open(dir.resolve(name)));
+    }
+
+    private TokenKeyFiles rotated(String user, String name) throws IOException {
+        asUser(user, "rotate", "--dir", dir.resolve(name), "token");
+        asUser(user, "rotate", "--dir", dir.resolve(name), "token", "--retire");
+        return TokenKeyFiles.of(Cluster.open(dir.resolve(name)));
+    }
+
+    /** Each user has a state folder of its own, as if on another machine. */
+    private void asUser(String user, Object... arguments) {
+        Stream<Object> command = Stream.of("env", "XDG_STATE_HOME=" + dir.resolve("state-of-" + user), "./tallowpay");
+        Shell.run(Stream.concat(command, Stream.of(arguments)).toArray()).ok();
     }
 
     private Path sample() throws IOException {

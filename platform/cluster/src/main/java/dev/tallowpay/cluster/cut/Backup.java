@@ -69,6 +69,7 @@ public final class Backup {
                         Shards.each(cut.shards(), backup::copy),
                         new Contents.Places(cluster.id(), cluster.dir().toString(), place.toString()));
                 // A key may have been retired during the copy.
+                KeyNews.enclose(cluster, place);
                 folder.commit(contents.with(TokenKeyFiles.of(cluster)));
                 return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());
             });

@@ -14,6 +14,7 @@ import dev.tallowpay.cluster.Privacy;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,20 @@ final class BackupFolder implements AutoCloseable {
     static BackupFolder forReading(Path dir) throws IOException {
         requireFinished(dir);
         return new BackupFolder(dir, FileChannel.open(dir.resolve(OWNER), READ), true);
+    }
+
+    /** Where other clusters leave word for a restore of this backup. It needs no lock. */
+    static NoteBoard notesOf(Path dir, String cluster) throws IOException {
+        requireFinished(dir);
+        if (!Files.readString(dir.resolve(OWNER)).strip().equals(cluster)) {
+            throw new InputException(dir + " now holds the backup of another cluster");
+        }
+        return NoteBoard.in(dir, cluster);
+    }
+
+    /** For one that is open for reading. Closing any other descriptor of the file would end the lock. */
+    String cluster() throws IOException {
+        return new String(Channels.newInputStream(lock.position(0)).readAllBytes(), UTF_8).strip();
     }
 
     Blobs blobs() {

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The backups that were made from a cluster's folder. They follow its token keys, so that none brings a retired one back. */
-public final class KnownBackups {
+final class KnownBackups {
     private static final String SUFFIX = ".path";
 
     private KnownBackups() {}
@@ -28,12 +28,16 @@ public final class KnownBackups {
     }
 
     /** Gives each the token keys that the folder has now. Returns a line for each that was out of reach. */
-    public static List<String> updateKeys(Cluster cluster) throws IOException {
+    static List<String> updateKeys(Cluster cluster, KeyNote news) throws IOException {
         List<String> failures = new ArrayList<>();
         for (Path note : list(notes(cluster))) {
             Path dir = Path.of(Files.readString(note));
-            try (BackupFolder backup = BackupFolder.forAmending(dir, cluster.id())) {
-                backup.commit(backup.contents().with(TokenKeyFiles.of(cluster)));
+            try {
+                // First, since it needs no lock: a restore may be holding that.
+                BackupFolder.notesOf(dir, cluster.id()).post(news);
+                try (BackupFolder backup = BackupFolder.forAmending(dir, cluster.id())) {
+                    backup.commit(backup.contents().with(TokenKeyFiles.of(cluster)));
+                }
             } catch (IOException | InputException e) {
                 failures.add("The backup %s keeps its old token keys: %s. If it is gone for good, delete %s."
                         .formatted(dir, e.getMessage(), note));

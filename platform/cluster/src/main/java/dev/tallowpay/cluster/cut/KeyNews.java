@@ -1,0 +1,112 @@
+package dev.tallowpay.cluster.cut;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Conformity;
+import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.TokenKeyFiles;
+import dev.tallowpay.cluster.cut.KeyNote.Source;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Leaves word of a cluster's token keys wherever a restore will look for it. See {@link LatestKeys}. */
+public final class KeyNews {
+    private final Cluster cluster;
+    private final KeyNote before;
+
+    /** Make it before the keys change, so that it can tell which have gone. */
+    public KeyNews(Cluster cluster) throws IOException {
+        this.cluster = cluster;
+        this.before = current(cluster);
+    }
+
+    /**
+     * For a rotation. It tells the cluster's own backups and those that it descends from, and returns a line for each
+     * that was out of reach.
+     */
+    public List<String> spread() throws IOException {
+        KeyNote note = renewed(cluster, before);
+        List<String> failures = new ArrayList<>(KnownBackups.updateKeys(cluster, note));
+        for (Source source : note.sources()) {
+            try {
+                BackupFolder.notesOf(Path.of(source.backup()), source.cluster()).post(note);
+            } catch (IOException | InputException e) {
+                failures.add("The backup %s, which this cluster descends from, keeps its old token keys: %s."
+                        .formatted(source.backup(), e.getMessage()));
+            }
+        }
+        Stream.concat(Stream.of(cluster.id()), note.sources().stream().map(Source::cluster))
+                .distinct()
+                .forEach(id -> tellUser(id, note));
+        own(cluster).post(note.withoutKeys());
+        return failures;
+    }
+
+    /** For a backup. This host may have missed a rotation, so a key that the gateways do not accept counts as retired. */
+    static void enclose(Cluster cluster, Path backup) throws IOException {
+        KeyNote note = current(cluster);
+        own(cluster).post(note.withoutKeys());
+        Set<String> retired = new TreeSet<>(note.retired());
+        Set<String> accepted = new Conformity(cluster).tokenKeysOfGateways();
+        if (!accepted.isEmpty()) {
+            note.knownKeys().orElseThrow().broughtIntoUse().stream().filter(key -> !accepted.contains(key)).forEach(retired::add);
+        }
+        KeyNote checked = new KeyNote(
+                note.cluster(), note.folder(), note.at(), note.held(), retired, note.keys(), note.sources());
+        NoteBoard.in(backup, cluster.id()).post(checked);
+        tellUser(cluster.id(), checked);
+    }
+
+    /** For a restored folder. Nobody else hears of it before it rotates, so that a trial leaves no trace. */
+    static void inherit(Cluster restored, LatestKeys latest) throws IOException {
+        own(restored).post(first(restored, latest.retired(), latest.sources()).withoutKeys());
+    }
+
+    private static KeyNote current(Cluster cluster) throws IOException {
+        // There are several if the folder has been moved or copied.
+        Optional<KeyNote> last = own(cluster).notes().stream().max(Comparator.comparing(KeyNote::instant));
+        return last.isPresent() ? renewed(cluster, last.get()) : first(cluster, Set.of(), List.of());
+    }
+
+    private static KeyNote renewed(Cluster cluster, KeyNote last) throws IOException {
+        TokenKeyFiles keys = TokenKeyFiles.of(cluster);
+        return noteOf(cluster, keys, last.holding(keys).retired(), last.sources());
+    }
+
+    private static KeyNote first(Cluster cluster, Set<String> retired, List<Source> sources) throws IOException {
+        return noteOf(cluster, TokenKeyFiles.of(cluster), retired, sources);
+    }
+
+    /** A key that the operator has brought back is no longer retired. */
+    private static KeyNote noteOf(Cluster cluster, TokenKeyFiles keys, Set<String> retired, List<Source> sources) {
+        Set<String> still = new TreeSet<>(retired);
+        still.removeAll(keys.fingerprints());
+        return new KeyNote(
+                cluster.id(),
+                cluster.dir().toString(),
+                Instant.now().toString(),
+                keys.fingerprints(),
+                still,
+                keys,
+                sources);
+    }
+
+    private static void tellUser(String cluster, KeyNote note) {
+        try {
+            NoteBoard.ofUser(cluster).post(note.withoutKeys());
+        } catch (IOException noHome) {
+            // A service's user may have none. The backups have been told.
+        }
+    }
+
+    private static NoteBoard own(Cluster cluster) {
+        return NoteBoard.in(cluster.dir(), cluster.id());
+    }
+}

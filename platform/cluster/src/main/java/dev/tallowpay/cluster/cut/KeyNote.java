@@ -1,0 +1,61 @@
+package dev.tallowpay.cluster.cut;
+
+import dev.tallowpay.cluster.TokenKeyFiles;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a cluster's folder last said of its token keys. Its fields are the format of the file.
+ *
+ * @param at when it said so
+ * @param held the fingerprints of the keys that it accepted
+ * @param retired the fingerprints of the keys that it, or a cluster that it was restored from, has given up
+ * @param keys left out where no other secrets are kept
+ * @param sources the backups that it descends from
+ */
+record KeyNote(
+        String cluster,
+        String folder,
+        String at,
+        Set<String> held,
+        Set<String> retired,
+        @Nullable TokenKeyFiles keys,
+        List<Source> sources) {
+    /** A backup, and the cluster that it is of. */
+    record Source(String cluster, String backup) {}
+
+    Instant instant() {
+        return Instant.parse(at);
+    }
+
+    /** The keys that were held and are not among these have been retired. */
+    KeyNote holding(TokenKeyFiles now) {
+        Set<String> gone = new TreeSet<>(held);
+        gone.removeAll(now.fingerprints());
+        gone.addAll(retired);
+        return new KeyNote(cluster, folder, at, now.fingerprints(), gone, now, sources);
+    }
+
+    /** The folder knows best, if it is still there and has not gone back to a copy from before this note. */
+    KeyNote refreshed() {
+        Path dir = Path.of(folder);
+        return TokenKeyFiles.survivingIn(dir, cluster)
+                .filter(_ -> NoteBoard.in(dir, cluster).notes().stream()
+                        .anyMatch(own -> !own.instant().isBefore(instant())))
+                .map(this::holding)
+                .orElse(this);
+    }
+
+    KeyNote withoutKeys() {
+        return new KeyNote(cluster, folder, at, held, retired, null, sources);
+    }
+
+    Optional<TokenKeyFiles> knownKeys() {
+        return Optional.ofNullable(keys);
+    }
+}

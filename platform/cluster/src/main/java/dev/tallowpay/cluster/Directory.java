@@ -76,7 +76,7 @@ public final class Directory {
      */
     public ClusterMap change(UnaryOperator<ClusterMap> change) {
         if (!underWay) {
-            rivalryAmong(otherSide()).ifPresent(clash -> {
+            rivalryAmong(otherSide()).or(() -> awaitedUpgrade(gone)).ifPresent(clash -> {
                 throw new InputException(clash);
             });
         }
@@ -153,6 +153,10 @@ public final class Directory {
     }
 
     private String minority(List<String> silent) {
+        Optional<String> upgrade = awaitedUpgrade(silent);
+        if (upgrade.isPresent()) {
+            return upgrade.get();
+        }
         List<Voter> hosts = Electorate.of(cluster.map()).hosts();
         if (hosts.size() == silent.size() && silent.containsAll(Voter.names(hosts))) {
             return ("A change needs the hosts that have most of the store's replicas, and no node answers on %s, which"
@@ -164,6 +168,31 @@ public final class Directory {
                         + " switched off, and stay so until the command has ended, give 'replace' or 'apply' the option"
                         + " --without %s. If they are running, that splits the cluster, and one side's confirmed writes are lost.")
                 .formatted(String.join(", ", silent), String.join(",", silent));
+    }
+
+    /** If some of these hosts run nodes that answer, but are too old to vote. */
+    private Optional<String> awaitedUpgrade(Collection<String> hosts) {
+        List<Slot> stores = cluster.slots(Tier.STORE).stream()
+                .filter(slot -> hosts.contains(slot.host().name()))
+                .toList();
+        List<String> old = Consoles.each(stores, slot -> Optional.of(slot).filter(this::cannotVote)).stream()
+                .flatMap(Optional::stream)
+                .map(slot -> slot.host().name())
+                .distinct()
+                .toList();
+        return old.isEmpty()
+                ? Optional.empty()
+                : Optional.of(("The nodes on %s still run release 0.4.0, which cannot vote on a change. Restart them on"
+                                + " this release, one by one with 'stop' and 'start', and then run this again.")
+                        .formatted(String.join(", ", old)));
+    }
+
+    private boolean cannotVote(Slot slot) {
+        try {
+            return !consoles.ask(slot, PATIENCE, "membership").has("founded");
+        } catch (IOException silent) {
+            return false;
+        }
     }
 
     private static String rivalry(String host) {

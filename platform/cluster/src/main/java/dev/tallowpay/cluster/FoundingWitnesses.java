@@ -49,6 +49,7 @@ public final class FoundingWitnesses {
 
     /** Ends the permit if one of those that answer says that the cluster has served. The caller holds the folder's lock. */
     static void hear(Cluster cluster, List<Slot> starting) {
+        UnusedFolder.adopt(new Folder(cluster.dir()));
         Set<Host> own = hostsOf(founders(cluster, starting));
         List<Slot> others = cluster.slots().stream()
                 .filter(slot -> !own.contains(slot.host()))

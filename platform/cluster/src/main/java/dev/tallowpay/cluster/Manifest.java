@@ -1,19 +1,26 @@
 package dev.tallowpay.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** Writes the files that tell other tools where the nodes are. Nothing here reads them back. */
 final class Manifest {
+    /** Says that a release has written the file which gives a new cluster a {@link Founding} permit. */
+    private static final String PERMITS = "founds_by_permit";
+
     private Manifest() {}
 
     static void write(Folder folder, List<Slot> slots, Processes processes) {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         root.put("token_key_file", folder.dir().relativize(folder.tokenKey()).toString());
+        root.put(PERMITS, true);
         ArrayNode nodes = root.putArray("nodes");
         for (Slot slot : slots) {
             ObjectNode node = nodes.addObject()
@@ -35,6 +42,18 @@ final class Manifest {
         }
         folder.publish(folder.manifest(), root.toPrettyString() + "\n");
         folder.publish(folder.scrapeTargets(), scrapeTargets(slots).toPrettyString() + "\n");
+    }
+
+    /** Whether it is as release 0.4.0 wrote it before any launch. */
+    static boolean isOldAndUnused(Folder folder) {
+        try {
+            JsonNode root = new ObjectMapper().readTree(folder.manifest().toFile());
+            return root.has("nodes")
+                    && !root.has(PERMITS)
+                    && root.findValues("pid").stream().allMatch(JsonNode::isNull);
+        } catch (IOException missingOrDamaged) {
+            return false;
+        }
     }
 
     /** In the format of Prometheus's file-based service discovery. */

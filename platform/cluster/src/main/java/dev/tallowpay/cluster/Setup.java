@@ -12,6 +12,7 @@ final class Setup {
     static void apply(Folder folder, Topology topology) {
         folder.locked(() -> {
             Processes processes = new Processes(folder);
+            UnusedFolder.adopt(folder);
             boolean isNew = isNew(folder, topology);
             ClusterMap map = folder.initialised() ? changed(folder, topology, processes) : first(topology);
             Founding founding = new Founding(folder);

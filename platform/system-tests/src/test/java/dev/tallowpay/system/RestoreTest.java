@@ -1,9 +1,8 @@
 package dev.tallowpay.system;
 
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.TokenKeyFiles;
@@ -13,6 +12,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

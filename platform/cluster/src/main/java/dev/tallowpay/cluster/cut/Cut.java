@@ -58,11 +58,9 @@ final class Cut implements AutoCloseable {
         long heldFrom = System.nanoTime();
         try {
             Shards.each(shards(), shard -> ask(leaders.get(shard), "hold", id, Long.toString(longestHold.toMillis())));
-            pins = Shards.each(shards(), shard -> {
-                // A leader's own word is not enough: it may have been deposed without knowing.
-                String index = new String(ask(leaders.get(shard), "confirmed-index"), UTF_8);
-                return Pinned.parseFrom(ask(sources.get(shard), "pin", id, index));
-            });
+            pins = Shards.each(
+                    shards(),
+                    shard -> Pinned.parseFrom(ask(sources.get(shard), "pin", id, confirmedIndex(leaders.get(shard)))));
         } finally {
             Consoles.each(leaders, leader -> tell(leader, "release"));
             held = Duration.ofNanos(System.nanoTime() - heldFrom);
@@ -112,6 +110,20 @@ final class Cut implements AutoCloseable {
     public void close() {
         keeper.shutdownNow();
         Consoles.each(sources, source -> tell(source, "drop"));
+    }
+
+    /** A leader's own word is not enough: it may have been deposed without knowing. */
+    private String confirmedIndex(Slot leader) throws IOException {
+        try {
+            return new String(ask(leader, "confirmed-index", id), UTF_8);
+        } catch (NodeFailure failure) {
+            if (!String.valueOf(failure.getMessage()).endsWith("no command confirmed-index")) {
+                throw failure;
+            }
+            // Release 0.4.0. A move of no slots changes nothing, but it goes through the log.
+            ask(leader, "give", "");
+            return consoles.ask(leader, PATIENCE, "status").path("commit").asText();
+        }
     }
 
     private Comparison compare(int shard) throws IOException {

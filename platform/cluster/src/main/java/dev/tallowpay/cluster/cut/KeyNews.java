@@ -56,7 +56,9 @@ public final class KeyNews {
         Set<String> retired = new TreeSet<>(note.retired());
         Set<String> accepted = new Conformity(cluster).tokenKeysOfGateways();
         if (!accepted.isEmpty()) {
-            note.knownKeys().orElseThrow().broughtIntoUse().stream().filter(key -> !accepted.contains(key)).forEach(retired::add);
+            note.knownKeys().orElseThrow().broughtIntoUse().stream()
+                    .filter(key -> !accepted.contains(key))
+                    .forEach(retired::add);
         }
         KeyNote checked = new KeyNote(
                 note.cluster(), note.folder(), note.at(), note.held(), retired, note.keys(), note.sources());

@@ -1,9 +1,7 @@
 package dev.tallowpay.cluster.cut;
 
-import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.cluster.cut.KeyNote.Source;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;

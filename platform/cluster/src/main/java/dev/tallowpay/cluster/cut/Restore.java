@@ -1,10 +1,10 @@
 package dev.tallowpay.cluster.cut;
 
-import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.cluster.Seeding;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Roster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,9 +1,12 @@
-# New commands fail against nodes of 0.4.0, with false reasons
+# New commands failed against nodes of 0.4.0, with false reasons
 
 **Found by** an independent tester, trying to break the latest fixes.
 
 **How it showed.** Before the nodes had restarted, `backup` and `books` exited 1 with "Index: 1 Size: 1", and `apply` said that no node answers and named `--without`.
 
-**Cause.** Old nodes know neither `confirmed-index` nor `vote`, and `Canvass` takes an error for silence.
+**Cause.** Old nodes know neither `confirmed-index` nor `vote`, and an error was taken for silence.
 
-**Still open.** No fix has been tried. The changelog says to run these commands only after the restart. `harness/finds/seats-no-backup-during-upgrade/run` shows it.
+**Fix.** A cut has an old leader put a move of no slots through its log, which proves as well that it still leads, and then reads its commit index. So `backup` and `books` work at any point of an upgrade.
+A change of the map needs votes, which old nodes cannot give. If those are missing, or `--without` names a host whose old nodes answer, the command says to restart them first.
+
+**Test.** `OldNodesTest`, whose stand-ins answer as 0.4.0 does. The script runs the real release.

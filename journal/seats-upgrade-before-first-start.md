@@ -1,9 +1,14 @@
-# A folder that 0.4.0 made and never ran is said to have run
+# A folder that 0.4.0 made and never ran was said to have run
 
 **Found by** an independent tester, trying to break the latest fixes.
 
 **How it showed.** `up` exited 1, saying that the shard had run before and should be restored.
 
-**Cause.** The folder has no permit to found its shards. Refusing is the safe side, but the message is false and names no way on.
+**Cause.** The folder has no permit to found its shards.
 
-**Still open.** No fix has been tried. Release 0.4.0 does not have it. The fix that brought it stays, since the bug that it cured lost writes. `harness/finds/seats-upgrade-before-first-start/run` shows it.
+**Fix.** `UnusedFolder` issues one if `cluster.json` is as 0.4.0 wrote it before any launch, and no node has left a trace. This release marks that file whenever it writes it, so the question is asked once: otherwise a failed `up`, which clears the pids, would have made a used folder look new.
+A one-host folder whose files were born after they were written is a copy, and is refused as one.
+
+**Test.** `UnusedFolderTest`; two of its three cases failed before.
+
+**Limit.** 0.4.0 left no mark of the original. An image from before its first start that was copied without its times begins empty, as it did under 0.4.0.

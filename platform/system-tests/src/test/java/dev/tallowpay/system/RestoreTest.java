@@ -168,14 +168,13 @@ class RestoreTest extends CommandTest {
                 """.formatted(SAMPLE_CREDIT, freeBasePort()));
         tallowpay("init", "--dir", app, "--topology", topology).ok();
 
-        assertThat(tallowpay("restore", "--from", sample(), "--dir", app, "--host", "app")
-                        .ok())
-                .contains("0 of the 6 store nodes");
+        String said = tallowpay("restore", "--from", sample(), "--dir", app, "--host", "app").ok();
 
         copy(app, dir.resolve("db"));
         Cluster db = Cluster.open(dir.resolve("db")).onHost("db");
         db.start(db.localSlots());
-        assertThatThrownBy(() -> db.awaitReady(Duration.ofMinutes(2))).hasMessageContaining("are empty");
+        assertThatThrownBy(() -> db.awaitReady(Duration.ofSeconds(90))).hasMessageContaining("are empty");
+        assertThat(said).contains("0 of the 6 store nodes");
     }
 
     /** With one group, nothing else knows of the rollback. */

@@ -113,7 +113,7 @@ final class Cut implements AutoCloseable {
     }
 
     /** A leader's own word is not enough: it may have been deposed without knowing. */
-    private String confirmedIndex(Slot leader) throws IOException {
+    String confirmedIndex(Slot leader) throws IOException {
         try {
             return new String(ask(leader, "confirmed-index", id), UTF_8);
         } catch (NodeFailure failure) {

@@ -168,7 +168,8 @@ class RestoreTest extends CommandTest {
                 """.formatted(SAMPLE_CREDIT, freeBasePort()));
         tallowpay("init", "--dir", app, "--topology", topology).ok();
 
-        String said = tallowpay("restore", "--from", sample(), "--dir", app, "--host", "app").ok();
+        String said = tallowpay("restore", "--from", sample(), "--dir", app, "--host", "app")
+                .ok();
 
         copy(app, dir.resolve("db"));
         Cluster db = Cluster.open(dir.resolve("db")).onHost("db");

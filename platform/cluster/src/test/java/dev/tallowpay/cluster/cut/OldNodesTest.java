@@ -70,11 +70,14 @@ class OldNodesTest {
                 {gateway: 1, pricing: 1, ledger: 1, store: 3, hosts: {
                   app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """);
-        Cluster cluster = Cluster.init(dir.resolve("d"), Topology.load(file.toString())).onHost("app");
+        Cluster cluster =
+                Cluster.init(dir.resolve("d"), Topology.load(file.toString())).onHost("app");
         byte[] linkKey = Files.readAllBytes(cluster.dir().resolve("link.key"));
         Roster roster = new Roster(cluster.slots().stream()
                 .map(slot -> new Peer(
-                        slot.tier(), slot.index(), new InetSocketAddress(slot.host().address(), slot.linkPort())))
+                        slot.tier(),
+                        slot.index(),
+                        new InetSocketAddress(slot.host().address(), slot.linkPort())))
                 .toList());
         for (Peer store : roster.tier(Tier.STORE)) {
             RpcNode node = RpcNode.start(

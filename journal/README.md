@@ -247,6 +247,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open: every host set up again from the first hand-out founds the cluster again](record-K4-early-copies-on-every-host.md)
 - [Two hosts with different token keys both ran under `run`](record-K4-two-token-keys-run.md)
 - [A restore brought a retired token key back](record-K5-restore-revives-retired-key.md)
+- [A restore on a host without replicas left a folder that began empty](runbook-restore-of-nothing-begins-empty.md)
+- [A restore preferred the retired key of a folder that had gone back](runbook-restore-prefers-older-keys.md)
 - [A replay was refused while its merchant's shard was down](record-K6-replay-refused.md)
 - [A balance stopped at 2^63 - 1](record-K7-balance-saturates.md)
 - [The books never balanced after `accept-loss`](record-K7-books-after-accept-loss.md)
@@ -274,7 +276,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
 - [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
 - [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)
-- [A folder that 0.4.0 made and never ran is said to have run](seats-upgrade-before-first-start.md)
+- [A folder that 0.4.0 made and never ran was said to have run](seats-upgrade-before-first-start.md)
 - [After an upgrade a gateway exited, if 0.4.0 had rotated its key](seats-upgrade-ends-rotated-gateway.md)
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
 - [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
@@ -290,7 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One failed sync made a replica discard its log and state](store-failed-sync-discards-replica.md)
 - [A full disk kept two healthy replicas from rejoining](store-floor-from-full-disk.md)
 - [A missing MANIFEST ended every start](store-missing-manifest.md)
-- [A key retired on a restored cluster returns with the next restore](store-second-restore-revives-key.md)
+- [A key retired on a restored cluster returned with the next restore](store-second-restore-revives-key.md)
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
 - [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)
@@ -299,5 +301,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Nobody was voted out while leaders kept changing](vote-out-across-leaders.md)
 - [A rolling restart beside a dead group stops a healthy one](store-rolling-restart-beside-dead-group.md)
 - [A flipped bit in a replica's label is never repaired](store-flipped-label-never-repaired.md)
-- [New commands fail against nodes of 0.4.0, with false reasons](seats-no-backup-during-upgrade.md)
+- [New commands failed against nodes of 0.4.0, with false reasons](seats-no-backup-during-upgrade.md)
 - [What the fixes cost at the peak](cost-of-the-fixes.md)

@@ -4,7 +4,6 @@ import dev.tallowpay.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 
 /**
  * The seats that have begun empty on this machine. It is kept in the user's state directory, where it outlasts a folder
@@ -19,7 +18,7 @@ record MachineRecord(String permit) {
 
     void add(Slot store) {
         try {
-            Folders.create(dir());
+            Folders.create(UserState.dir());
             Folders.replace(entry(store), new byte[0]);
         } catch (IOException noStateDirectory) {
             // As in a read-only container. The other hosts remain as witnesses.
@@ -27,14 +26,6 @@ record MachineRecord(String permit) {
     }
 
     private Path entry(Slot store) {
-        return dir().resolve(permit + "-" + store.name());
-    }
-
-    private static Path dir() {
-        return Optional.ofNullable(System.getenv("XDG_STATE_HOME"))
-                .map(Path::of)
-                .filter(Path::isAbsolute)
-                .orElseGet(() -> Path.of(System.getProperty("user.home"), ".local", "state"))
-                .resolve("tallowpay");
+        return UserState.dir().resolve(permit + "-" + store.name());
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Privacy;
+import dev.tallowpay.cluster.UserState;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import java.io.IOException;
@@ -27,10 +28,7 @@ record NoteBoard(Path dir) {
 
     /** The user's, which is found by the cluster's identity alone and outlasts its folder and its backups. */
     static NoteBoard ofUser(String cluster) {
-        Path state = variable("XDG_STATE_HOME")
-                .map(Path::of)
-                .orElseGet(() -> Path.of(variable("HOME").orElse(System.getProperty("user.home")), ".local", "state"));
-        return in(state.resolve("tallowpay"), cluster);
+        return in(UserState.dir(), cluster);
     }
 
     /** Replaces the last note of the same folder. Commands need not take turns. */
@@ -61,9 +59,5 @@ record NoteBoard(Path dir) {
         } catch (IOException damaged) {
             return Optional.empty();
         }
-    }
-
-    private static Optional<String> variable(String name) {
-        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isEmpty());
     }
 }

@@ -11,4 +11,6 @@ walks over all the deleted ones at each step. That position is kept in memory on
 
 **Test.** `BrokenCopyTest.eachStepOfDiscardingTheOldCopyShowsAsProgress`, which failed before. The position is covered only by the tests that no row of an old copy survives.
 
+The script's move now ends after 35 s, where `apply` had given up after 75 s. What each of the two changes gains by itself was not measured.
+
 **Cost.** None.

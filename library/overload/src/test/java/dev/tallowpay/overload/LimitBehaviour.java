@@ -58,16 +58,21 @@ abstract class LimitBehaviour {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"1", "2", "3"})
-    void noCallerOfASharedBottleneckIsSqueezedOut(long seed) {
+    /** Four callers who start cold, and offer a backend three times what it can do for ten minutes. */
+    List<Traffic> sharingABottleneck(long seed) {
         var seeded = new Rig(this::limit, seed);
         Backend backend = seeded.backend(1000, 0.01);
         List<Traffic> callers = seeded.gates(Rig.TARGET).stream()
                 .map(gate -> seeded.send(List.of(gate), backend, t -> 750, Claim.ANONYMOUS))
                 .toList();
         seeded.time.runUntil(603);
-        for (Traffic caller : callers) {
+        return callers;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void noCallerOfASharedBottleneckIsSqueezedOut(long seed) {
+        for (Traffic caller : sharingABottleneck(seed)) {
             assertThat(caller.goodPerSecond(540, 600)).isBetween(250 * leastPart(), 250 * greatestPart());
             assertThat(caller.p99Millis(540, 600)).isLessThan(100);
         }

@@ -8,6 +8,8 @@ import java.util.function.DoubleUnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pacer in front of a link that may hold calls up, with more retries on offer than it can ever release. */
 class PacerTest {
@@ -58,6 +60,33 @@ class PacerTest {
         run(t -> 5000, t -> t, 1, new SplittableRandom(1));
 
         assertThat(released / (5000.0 * SECONDS)).isBetween(0.167, 0.18);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.05, 0.1, 0.15})
+    void eachRequestThatWaitedUnreadThroughAHiccupDisplacesOneRetryAndOnlyForASecond(double hiccup) {
+        int[] retries = new int[firsts.length];
+        var random = new SplittableRandom(1);
+        time.arrivals(t -> 5000, random, () -> {
+            double due = time.seconds();
+            firsts[step(due)]++;
+            time.after(due >= 10 ? Math.max(0, 10 + hiccup - due) : 0, () -> {
+                pacer.earn(RetryBudget.MAX_SHARE, (long) ((time.seconds() - due) * 1e9), inFlight);
+                send(t -> t);
+            });
+        });
+        time.arrivals(t -> 5000, random, () -> {
+            boolean paused = time.seconds() >= 10 && time.seconds() < 10 + hiccup;
+            if (!paused && pacer.releasesBooked()) {
+                retries[step(time.seconds())]++;
+                send(t -> t);
+            }
+        });
+        time.runUntil(SECONDS);
+
+        int after = step(10 + hiccup);
+        assertThat(inSecond(landed, after)).isLessThanOrEqualTo((int) (1.2 * inSecond(firsts, after)));
+        assertThat(inSecond(retries, after + 120) / 5000.0).isBetween(0.167, 0.185);
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** Drives one {@link Intention} over java.net.http. Each step starts the next, so no two run at once. */
 final class Attempts<T> {
+    private static final String MALFORMED = "malformed_request";
+
     private final Gateways gateways;
     private final Request<T> request;
     private final Intention intention;
@@ -80,7 +82,7 @@ final class Attempts<T> {
                         (response, failure) -> {
                             if (failure == null) {
                                 gateways.connections.answered(http, gateway);
-                                step(() -> onAnswer(response, departure, survey));
+                                step(() -> onAnswer(response, departure, System.nanoTime() - now, survey));
                                 return;
                             }
                             if (!(unwrap(failure) instanceof IOException)) {
@@ -132,7 +134,7 @@ final class Attempts<T> {
         return http.build();
     }
 
-    private void onAnswer(Answer response, Departure departure, CompletableFuture<Survey> survey) {
+    private void onAnswer(Answer response, Departure departure, long tookNanos, CompletableFuture<Survey> survey) {
         HttpHeaders headers = response.headers();
         Outcome outcome = Outcome.of(
                 request.write(),
@@ -152,7 +154,14 @@ final class Attempts<T> {
         if (outcome == Outcome.UNKNOWN || departure.repeated()) {
             intention.doubt();
         }
-        if (!outcome.settled() && problem.code().equals(Intention.UNREAD)) {
+        if (departure.repeated() && problem.code().equals(MALFORMED)) {
+            // The JDK resends over HTTP/2 with the headers of its upgrade. What the call met was a closed connection.
+            int closed = intention.gateway();
+            moveOn(
+                    closed,
+                    intention.disconnected(tookNanos, now, gateways.random.get()),
+                    new Problem(0, "no_answer", gateways.url(closed, "") + ": the connection closed", null));
+        } else if (!outcome.settled() && problem.code().equals(Intention.UNREAD)) {
             // A survey begun only now would find every gateway awake.
             int woken = intention.gateway();
             moveOn(
@@ -258,6 +267,8 @@ final class Attempts<T> {
         } catch (RuntimeException e) {
             intention.doubt();
             next(false, new Problem(0, "no_answer", "the call broke off: " + e, null));
+        } catch (Error e) {
+            result.completeExceptionally(e);
         }
     }
 }

@@ -34,6 +34,9 @@ final class ScriptedGateway implements AutoCloseable {
     /** How long it takes to return a greeting. */
     volatile Duration busyFor = Duration.ZERO;
 
+    /** How long it keeps a request before it follows the script. */
+    volatile Duration holdsFor = Duration.ZERO;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Queue<String> script;
 
@@ -96,6 +99,7 @@ final class ScriptedGateway implements AutoCloseable {
         }
         in.skip(Long.parseLong(headers.getOrDefault("Content-Length", "0")));
         requests.add(new Seen(line, headers, System.nanoTime()));
+        LockSupport.parkNanos(holdsFor.toNanos());
         String answer = script.isEmpty() ? HANG_UP : script.remove();
         if (answer.equals(SAY_NOTHING)) {
             in.read();

@@ -167,12 +167,14 @@ class TallowpayClientTest {
     void aClosedConnectionSendsTheCallToAnotherGatewayWithoutASurvey() throws Exception {
         try (ScriptedGateway stopping = new ScriptedGateway(HANG_UP);
                 ScriptedGateway other = new ScriptedGateway(PAID)) {
+            // A younger attempt would not ask for room.
+            stopping.holdsFor = Duration.ofMillis(220);
             Result<Receipt> result = client(Duration.ZERO, stopping.url(), other.url())
                     .checkout(BASKET, 2598)
                     .send();
 
             assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
-            assertThat(other.greetings).as("at most a question for room").hasSizeLessThan(2);
+            assertThat(other.greetings).as("a question for room").hasSize(1);
             assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
         }
     }

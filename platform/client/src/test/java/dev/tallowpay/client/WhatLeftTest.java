@@ -156,6 +156,23 @@ class WhatLeftTest {
     }
 
     @Test
+    void aCopyThatTheJdkResentAndGarbledDoesNotEndTheCall() throws Exception {
+        String garbled =
+                answer(400, "{\"status\":400,\"code\":\"malformed_request\",\"detail\":\"\"}", "Outcome: refused");
+        Stage twice = request -> {
+            leave(request);
+            return completedFuture(true);
+        };
+        try (ScriptedGateway gateway = new ScriptedGateway(garbled, PAID, garbled)) {
+            assertThat(client(gateway, twice).checkout(BASKET, 1).send().outcome())
+                    .isEqualTo(Outcome.APPLIED);
+            assertThat(client(gateway, AS_IT_IS).checkout(BASKET, 1).send().outcome())
+                    .as("the first copy is the caller's own")
+                    .isEqualTo(Outcome.REFUSED);
+        }
+    }
+
+    @Test
     void aTokenThatCannotBeHadEndsTheCallWithWhatIsKnown() throws Exception {
         try (ScriptedGateway gateway = new ScriptedGateway(HANG_UP)) {
             Queue<String> tokens = new ConcurrentLinkedQueue<>(List.of("the only one"));
@@ -168,6 +185,24 @@ class WhatLeftTest {
             Result<?> unsent = client.checkout(BASKET, 1).send();
             assertThat(unsent.outcome()).isEqualTo(Outcome.REFUSED);
             assertThat(unsent.problem().orElseThrow().code()).isEqualTo("no_token");
+        }
+    }
+
+    @Test
+    void anErrorOfTheTokenSupplierOnALaterAttemptReachesTheCaller() throws Exception {
+        try (ScriptedGateway gateway = new ScriptedGateway(HANG_UP)) {
+            AtomicBoolean asked = new AtomicBoolean();
+            ClientSettings settings = ClientSettings.of(List.of(gateway.url()), () -> {
+                if (asked.getAndSet(true)) {
+                    throw new NoClassDefFoundError("Signer");
+                }
+                return "token";
+            });
+
+            assertThat(client(settings, () -> AS_IT_IS).checkout(BASKET, 1).sendAsync())
+                    .failsWithin(Duration.ofSeconds(40))
+                    .withThrowableThat()
+                    .withRootCauseInstanceOf(NoClassDefFoundError.class);
         }
     }
 

@@ -53,6 +53,9 @@ class SubsetTest {
         }
 
         assertThat(used).hasSize(40);
+        for (int callsPerGateway : List.of(0, 1_000, 10_000)) {
+            assertThat(onDuty(grown, callsPerGateway)).isEqualTo(onDuty(roster(8, 40, 1), callsPerGateway));
+        }
     }
 
     /** While a subset has spares, a team does the work of all its places, in equal parts. */
@@ -178,6 +181,10 @@ class SubsetTest {
         for (double load : loads(roster, spares ? Integer.MAX_VALUE : callsPerGateway)) {
             assertThat(load).isCloseTo(1, withinPercentage(4));
         }
+        int onDuty = Math.min(pricing, Shifts.MAX_TEAM_ON_ONE_MACHINE);
+        assertThat(Arrays.stream(loads(roster, callsPerGateway)))
+                .as("a team shares the work of its spares equally")
+                .allMatch(load -> load < 1.04 * pricing / onDuty);
     }
 
     @Test

@@ -7,14 +7,17 @@ import dev.tallowpay.harness.history.Request;
 import dev.tallowpay.harness.load.http.Ascii;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntUnaryOperator;
 
 /** Words each kind of request as the public API wants it. Callers are owners, coded as in {@link Names}. */
 final class Asks {
     private final Catalog catalog;
+    private final IntUnaryOperator cartMerchants;
     private final String skuPrefix;
 
-    Asks(Catalog catalog, int part) {
+    Asks(Catalog catalog, IntUnaryOperator cartMerchants, int part) {
         this.catalog = catalog;
+        this.cartMerchants = cartMerchants;
         skuPrefix = "p" + part + "-";
     }
 
@@ -40,7 +43,7 @@ final class Asks {
     }
 
     Ask cartAdd(int shopper, int product, int quantity) {
-        int merchant = catalog.cartMerchant(shopper);
+        int merchant = cartMerchants.applyAsInt(shopper);
         String body =
                 "{\"merchant\":\"" + Names.id(merchant) + "\",\"sku\":\"" + skuPrefix + product + "\",\"quantity\":";
         Request.Builder record = record(shopper, merchant).setProduct(product).setAmount(quantity);
@@ -48,7 +51,7 @@ final class Asks {
     }
 
     Ask cartRemove(int shopper, int product) {
-        int merchant = catalog.cartMerchant(shopper);
+        int merchant = cartMerchants.applyAsInt(shopper);
         String path = "/v1/cart/items/" + Names.id(merchant) + "/" + skuPrefix + product;
         return ask(
                 Kind.CART_REMOVE,
@@ -60,7 +63,7 @@ final class Asks {
     }
 
     Ask cart(int shopper) {
-        return ask(Kind.CART_READ, shopper, "GET", "/v1/cart", "", record(shopper, catalog.cartMerchant(shopper)));
+        return ask(Kind.CART_READ, shopper, "GET", "/v1/cart", "", record(shopper, cartMerchants.applyAsInt(shopper)));
     }
 
     Ask balance(int owner) {

@@ -76,7 +76,7 @@ final class Lane {
         this.index = index;
         this.loop = loop;
         history = new HistoryWriter(world.settings().part(), index);
-        asks = new Asks(world.catalog(), world.part());
+        asks = new Asks(world.catalog(), new CartMerchants(world.catalog(), world.workload()), world.part());
         random = seeded(-1);
         wording = new Wording(asks, world.target().tokenKey());
         bodies = new Bodies(asks);

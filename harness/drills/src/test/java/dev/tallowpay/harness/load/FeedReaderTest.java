@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class FeedReaderTest {
     private static final long EVENTS = 100_250;
 
-    private final Asks asks = new Asks(new Catalog(1, 1), 0);
+    private final Asks asks = new Asks(new Catalog(1, 1), _ -> 0, 0);
     private final List<Long> read = new ArrayList<>();
     private final List<Cursor> ends = new ArrayList<>();
     private final List<Cursor> stuck = new ArrayList<>();

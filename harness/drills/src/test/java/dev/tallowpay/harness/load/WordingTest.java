@@ -34,7 +34,7 @@ class WordingTest {
 
     @Test
     void aBrokenBodySpoilsOnlyItself() {
-        var asks = new Asks(new Catalog(1, 1), 0);
+        var asks = new Asks(new Catalog(1, 1), _ -> 0, 0);
         var bodies = new Bodies(asks);
         String whole = "{\"items\":[{\"a\":1}],\"events\":[{\"sequence\":1}],\"order_id\":\"o\",\"total\":25}";
         for (int cut = 0; cut < whole.length(); cut++) {

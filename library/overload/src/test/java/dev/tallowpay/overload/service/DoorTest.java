@@ -194,6 +194,20 @@ class DoorTest {
         assertThat(limitAsLatencyClimbs(false)).isLessThan(200);
     }
 
+    @Test
+    void aStepInLatencyIsAQueueWhileTheLimitIsBeingReached() {
+        var limit = new PeerLimit(clock);
+        for (int i = 0; i < 2000; i++) {
+            now += MILLI;
+            limit.unreported(now);
+            if (i == 999) {
+                limit.reached();
+            }
+            limit.sample(now, 1, (i < 1000 ? 5 : 200) * MILLI, 0);
+        }
+        assertThat(limit.current()).isLessThan(200);
+    }
+
     /** A thousand answers a second, whose latency climbs from 5 to 200 ms within two seconds, with no queueing reported. */
     private double limitAsLatencyClimbs(boolean reports) {
         var limit = new PeerLimit(clock);

@@ -171,6 +171,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         advancing = true;
         while (handling == null && !waiting.isEmpty() && context().channel().isWritable()) {
             Received next = waiting.remove();
+            nextIsNotReadyBefore(next.request().readyAt());
             // Nothing more is kept of a request, which may now wait for many seconds.
             handling = next.request().cancellation();
             boolean keptAliveByDefault = next.head().protocolVersion().isKeepAliveDefault();
@@ -218,13 +219,17 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         connection.requestEnded();
         handling = null;
         if (!advancing && !waiting.isEmpty()) {
-            waiting.element()
-                    .request()
-                    .notReadyBefore(connection.all().horizon().nanos());
+            nextIsNotReadyBefore(connection.all().horizon().nanos());
             // Whoever has just answered may be in the middle of its own work, and must not be entered again.
             connection.all().loop().execute(() -> connection.execute(this::advance));
         } else {
             advance();
+        }
+    }
+
+    private void nextIsNotReadyBefore(long moment) {
+        if (!waiting.isEmpty()) {
+            waiting.element().request().notReadyBefore(moment);
         }
     }
 

@@ -2,6 +2,9 @@ package dev.tallowpay.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.overload.Deadline;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,20 @@ class CatchUpTest {
         answered(1_000, 1_000, 5_000, 5_001);
 
         assertThat(answered(1_000, 5_100, 5_150, 5_151)).isEqualTo(1);
+    }
+
+    @Test
+    void requestsThatWaitBesideTheBacklogOfACutAreDismissedBeforeTheyAreLate() {
+        var now = new AtomicLong();
+        var warm = new CatchUp(now::get, now::get);
+        LongSupplier read = () -> LongStream.range(0, 5_000)
+                .filter(_ -> !warm.dismisses(now.get() - 30 * MILLI, new Deadline(now.get() + 2_000 * MILLI)))
+                .count();
+        now.set(20_000 * MILLI);
+        assertThat(read.getAsLong()).isEqualTo(5_000);
+
+        warm.abandons(16_000 * MILLI, true);
+        assertThat(read.getAsLong()).isEqualTo(1_000);
     }
 
     @Test

@@ -185,7 +185,7 @@ class CrowdsTest {
         forFlood = _ -> UNFAIR;
         settle(flood.calls);
 
-        assertThat(floodRead).isBetween(1, flooders.size() / 10);
+        assertThat(floodRead).isBetween(1, flooders.size() / 20);
         assertThat(bystanders).extracting(Outbound::status).containsOnly(201);
         assertThat(flooders).allSatisfy(answer -> {
             assertThat(answer.status()).isEqualTo(429);

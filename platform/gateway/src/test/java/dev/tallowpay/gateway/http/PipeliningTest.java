@@ -12,6 +12,7 @@ import dev.tallowpay.gateway.kit.Wire;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -89,6 +90,29 @@ class PipeliningTest {
             long arrivedAt = deadline - TimeUnit.SECONDS.toNanos(2);
             assertThat(arrivedAt - sentAt[rounds - window]).isPositive();
             assertThat(arrivedAt - sentAt[rounds]).isNegative();
+        }
+    }
+
+    @Test
+    void aRequestBehindOneThatIsAnsweredAtOnceHasNotWaitedForTheGatewayEither() throws Exception {
+        try (Http1Wire wire = new Http1Wire(gateway.socket())) {
+            ByteArrayOutputStream batch = new ByteArrayOutputStream();
+            for (Call call : List.of(Call.checkout("slow"), Call.of("GET", "/nowhere"), Call.checkout("last"))) {
+                batch.write(wire.encode(call));
+            }
+            wire.write(batch.toByteArray());
+            HeldEdge.Held slow = edge.next();
+            Thread.sleep(50);
+            long stillHeldAt = System.nanoTime();
+            // Each is a turn of the loop, whose horizon then lies after that moment.
+            for (int turn = 0; turn < 3; turn++) {
+                try (Wire other = Protocol.HTTP_1.over(gateway.socket())) {
+                    other.call(Call.of("GET", "/nowhere"));
+                }
+            }
+            slow.apply(gateway);
+
+            assertThat(edge.next().attempt().head().arrivedAt() - stillHeldAt).isPositive();
         }
     }
 

@@ -303,3 +303,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A flipped bit in a replica's label is never repaired](store-flipped-label-never-repaired.md)
 - [New commands failed against nodes of 0.4.0, with false reasons](seats-no-backup-during-upgrade.md)
 - [What the fixes cost at the peak](cost-of-the-fixes.md)
+- [The audit and the checker had been eased](checkers-made-strict.md)
+- [Tests that had been eased](tests-made-strict.md)
+- [A mistyped row in a pipelined upload got the good rows refused](api-pipelined-bad-row-refuses-the-rest.md)
+- [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
+- [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)

@@ -308,3 +308,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A mistyped row in a pipelined upload got the good rows refused](api-pipelined-bad-row-refuses-the-rest.md)
 - [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
 - [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)
+- [Replays pass the bound](load-replays-pass-the-bound.md)

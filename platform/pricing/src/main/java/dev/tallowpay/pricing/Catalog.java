@@ -61,9 +61,11 @@ final class Catalog {
     private void addShelves(Node node, PricingSettings settings, Counter reads) {
         Background store = new Background(node, Flow.PRICE_FEED);
         int shards = node.roster().shards();
+        long share = settings.tableBytes() / shards;
+        shelves.forEach(shelf -> shelf.copy().limitTo(share));
         for (int shard = shelves.size(); shard < shards; shard++) {
             Coverage coverage = new Coverage(shard, routing);
-            PriceCopy copy = new PriceCopy(node.loop(), coverage, settings.tableBytes() / shards, settings.salt());
+            PriceCopy copy = new PriceCopy(node.loop(), coverage, share, settings.salt());
             shelves.add(new Shelf(
                     copy,
                     new PriceFeed(node.loop(), store, shard, copy),

@@ -66,6 +66,10 @@ final class PriceCopy {
         return position;
     }
 
+    void limitTo(long maxBytes) {
+        table.limitTo(maxBytes);
+    }
+
     int size() {
         return table.size();
     }

@@ -35,7 +35,7 @@ final class PriceTable {
     record Part(ByteBuffer slots, long next) {}
 
     private final SipHash hash;
-    private final int maxSlots;
+    private int maxSlots;
 
     /** Pairs: the digest's first 64 bits; 24 more and the price. The last window runs past the last home. */
     private long[] words = new long[2 * WINDOW];
@@ -45,8 +45,16 @@ final class PriceTable {
     private int evictions;
 
     PriceTable(long maxBytes, byte[] salt) {
-        maxSlots = Math.clamp(maxBytes / SLOT_BYTES, WINDOW, 1 << 28);
+        limitTo(maxBytes);
         hash = new SipHash(salt);
+    }
+
+    /** A table that is larger drops the prices that no longer fit. */
+    void limitTo(long maxBytes) {
+        maxSlots = Math.clamp(maxBytes / SLOT_BYTES, WINDOW, 1 << 28);
+        if (slots() > maxSlots) {
+            resize(maxSlots);
+        }
     }
 
     int size() {

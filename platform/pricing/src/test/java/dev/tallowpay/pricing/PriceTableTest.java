@@ -35,6 +35,19 @@ class PriceTableTest {
     }
 
     @Test
+    void aTableWhoseShareFallsShrinksAndKeepsOnlyRightPrices() {
+        PriceTable table = new PriceTable(1 << 20, SALT);
+        IntStream.range(0, 50_000).forEach(product -> table.put(name(product), product + 1, true));
+
+        table.limitTo(1 << 18);
+        IntStream.range(50_000, 60_000).forEach(product -> table.put(name(product), product + 1, true));
+
+        assertThat(table.size()).isBetween(10_000, (1 << 18) / 16);
+        IntStream.range(0, 60_000)
+                .forEach(product -> assertThat(table.get(name(product))).isIn(product + 1L, PriceTable.ABSENT));
+    }
+
+    @Test
     void aSmallHeapHoldsAMillionPrices() {
         PriceTable table =
                 new PriceTable(PricingSettings.forHeap(128 << 20, SALT).tableBytes(), SALT);

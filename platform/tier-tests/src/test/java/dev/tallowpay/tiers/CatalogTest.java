@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.pricing.PricingSettings;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.StoreRequest;
@@ -166,6 +167,32 @@ class CatalogTest extends Shop {
 
         assertThat(world.pricing.getFirst().role().status()).containsEntry("prices_held", 0L);
         assertThat(teaPrice()).isEqualTo(120);
+    }
+
+    @Test
+    void aShardThatIsAddedGetsItsShareOfTheMemoryFromTheOthers() throws IOException {
+        int slots = 1_000;
+        try (World small = new World(1, 1, 1, 1, new PricingSettings(slots * 16L, 8, World.PRICING.salt()))) {
+            for (int i = 1; i <= slots; i++) {
+                small.ask(Calls.setPrice(merchant, "p" + i, "sku" + i, i));
+                small.ask(Calls.quote(merchant, "sku" + i, 1));
+            }
+            assertThat(pricesHeld(small)).isGreaterThan(slots / 2);
+
+            small.addShard();
+
+            assertThat(pricesHeld(small)).isLessThanOrEqualTo(slots / 2);
+            for (int i = 1; i <= slots; i++) {
+                assertThat(small.ask(Calls.quote(merchant, "sku" + i, 1))
+                                .getQuote()
+                                .getTotal())
+                        .isEqualTo(i);
+            }
+        }
+    }
+
+    private static long pricesHeld(World of) {
+        return (long) of.pricing.getFirst().role().status().getOrDefault("prices_held", 0L);
     }
 
     private long teaPrice() {

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,6 +27,16 @@ public record DataFolder(Path dir, Seat seat) {
     /** Where snapshots are while in transit. */
     public Path snapshots() {
         return dir.resolve("snapshots");
+    }
+
+    /** Removes what the last run left there. The folder itself stays, since a full disk would not let it be made again. */
+    public void clearSnapshots() throws IOException {
+        Folders.create(snapshots());
+        try (DirectoryStream<Path> left = Files.newDirectoryStream(snapshots())) {
+            for (Path each : left) {
+                Folders.delete(each);
+            }
+        }
     }
 
     /** What was found damaged at a start, until the replica has been rebuilt. */
@@ -100,9 +111,7 @@ public record DataFolder(Path dir, Seat seat) {
     /** Records whose the folder is. Not while a snapshot is being installed. */
     public void claim(Lineage lineage) throws IOException {
         stamp(database(), lineage);
-        if (!Label.isOn(log())) {
-            Label.ofLog(seat).putOn(log());
-        }
+        Label.ofLog(seat).putOn(log());
         if (lineage.getOpeningsCount() > 0 && Files.deleteIfExists(permit())) {
             Folders.sync(dir);
         }
@@ -111,9 +120,7 @@ public record DataFolder(Path dir, Seat seat) {
     /** Gives a checkpoint of this folder's state the same identity. */
     public void stamp(Path checkpoint, Lineage lineage) throws IOException {
         LineageFile.write(checkpoint, lineage);
-        if (!Label.isOn(checkpoint)) {
-            Label.ofState(seat).putOn(checkpoint);
-        }
+        Label.ofState(seat).putOn(checkpoint);
     }
 
     /** The history of a peer's checkpoint, which must be of this shard. */

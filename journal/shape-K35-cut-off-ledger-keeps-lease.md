@@ -6,4 +6,9 @@
 
 **Cause.** Its pulls renew its hold on the outbox, though nothing that it pulls is delivered. The others stay outranked, and get one page at a time.
 
-**Still open.** No fix has been tried. `harness/finds/shape-K35-cut-off-ledger-keeps-lease/run` shows it.
+**Fix.** A relay says in each pull to which destinations its last delivery failed. The source keeps a line for each stream, in which such a relay stands behind all others. The next one then gets whole parcels and the lease.
+The failing one is given an empty parcel to try, and is first again once that has arrived. Without that it would stay behind for good after any election at the destination.
+
+**Test.** `SettlementTest.aStreamThatTheFirstRelayCannotDeliverGoesToTheNextUntilItCan`, in the store.
+
+**Cost.** Two fields, which 0.4.0 ignores. While a destination is down, each relay that has failed there tries one empty parcel for each pull. The change of relay takes the 1 s of the failed call, and 1 s more.

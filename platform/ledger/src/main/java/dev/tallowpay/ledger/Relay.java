@@ -41,6 +41,9 @@ final class Relay {
     /** Destinations with a parcel on its way. Pulls leave them out, so a stalled one holds up no other. */
     private final BitSet delivering = new BitSet();
 
+    /** Destinations to which the last delivery failed. */
+    private final BitSet failing = new BitSet();
+
     /** By destination. One whose call has failed begins again with the smallest. */
     private final Map<Integer, ParcelSize> sizes = new HashMap<>();
 
@@ -97,6 +100,7 @@ final class Relay {
         sizes.forEach((destination, size) -> pull.putPages(destination, size.pages()));
         pulledAt = loop.nanos();
         delivering.stream().forEach(pull::addSkipDestinations);
+        failing.stream().forEach(pull::addFailingDestinations);
         store.ask(source, StoreRequest.newBuilder().setPull(pull), answer -> pulled(answer.getPulled()), _ -> {
             sizes.clear();
             pullEnded();
@@ -122,9 +126,12 @@ final class Relay {
         moreBehindReceipts |= pulled.getSerializedSize() >= StoreLimits.PAGE_BYTES;
         for (Parcel parcel : pulled.getParcelsList()) {
             int sends = parcel.getSendsCount();
-            deliver(parcel, waiting.getOrDefault(parcel.getDestination(), 0L) > sends);
+            deliver(
+                    parcel,
+                    waiting.getOrDefault(parcel.getDestination(), 0L) > sends,
+                    firstInLine || pulled.getFirstForList().contains(parcel.getDestination()));
         }
-        pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false));
+        pulled.getComparisonsList().forEach(comparison -> deliver(comparison, false, false));
         if (pulled.hasTestimony()) {
             store.ask(source, StoreRequest.newBuilder().setTransaction(pulled.getTestimony()), _ -> {}, _ -> {});
         }
@@ -134,7 +141,7 @@ final class Relay {
         pullEnded();
     }
 
-    private void deliver(Parcel parcel, boolean full) {
+    private void deliver(Parcel parcel, boolean full, boolean first) {
         int destination = parcel.getDestination();
         long began = pulledAt;
         delivering.set(destination);
@@ -142,15 +149,17 @@ final class Relay {
                 parcel,
                 receipt -> {
                     delivering.clear(destination);
+                    failing.clear(destination);
                     delivered.inc(parcel.getSendsCount());
                     moreBehindReceipts |= full || parcel.getSendsCount() >= BUSY_SENDS;
                     // A backup's parcels are small by rule, and so prove nothing about larger ones.
                     sizes.computeIfAbsent(destination, _ -> new ParcelSize())
-                            .delivered(loop.nanos() - began, full && firstInLine);
+                            .delivered(loop.nanos() - began, full && first);
                     collect(receipt);
                 },
                 () -> {
                     delivering.clear(destination);
+                    failing.set(destination);
                     sizes.remove(destination);
                 });
     }

@@ -27,7 +27,8 @@ final class Outbox {
     /** A pull takes no further stream once it holds this much. */
     private static final int PULL_BYTES = PULL_PAGES / 2 * StoreLimits.PAGE_BYTES;
 
-    private static final long RANK_MEMORY_MILLIS = 1000;
+    /** Puts a relay behind all that have no such trouble. */
+    private static final long FAILING_RANKS = 1L << Integer.SIZE;
 
     private final Holdings shard;
     private final Links links;
@@ -38,10 +39,10 @@ final class Outbox {
     /** Where the next pull starts, so that a long backlog to one shard cannot starve the others. */
     private int turn;
 
-    /** The first in line among the relays that have pulled lately. Like leases, it is not replicated. */
-    private long bestRank = Long.MAX_VALUE;
+    private final RelayLine relays = new RelayLine();
 
-    private long bestRankSeenMillis;
+    /** The first relay may be unable to reach one destination. */
+    private final PerShard<RelayLine> relaysTo = new PerShard<>(_ -> new RelayLine());
 
     Outbox(Holdings shard, PerShard<Feed> feeds, Links links, Testimony testimony) {
         this.testimony = testimony;
@@ -74,19 +75,18 @@ final class Outbox {
     }
 
     Pulled pull(Pull pull, long nowMillis) {
-        if (pull.getRank() <= bestRank || Math.abs(nowMillis - bestRankSeenMillis) > RANK_MEMORY_MILLIS) {
-            bestRank = pull.getRank();
-            bestRankSeenMillis = nowMillis;
-        }
-        Pulled.Builder pulled = Pulled.newBuilder().setOutranked(pull.getRank() > bestRank);
-        // A backup that took fresh sends would only split the first relay's parcels.
-        long leastAgeMillis = pulled.getOutranked() ? Integer.toUnsignedLong(pull.getLeaseMillis()) : 0;
-        int pages = pulled.getOutranked() ? 1 : Math.ceilDiv(PULL_PAGES, Math.max(1, shard.shards() - 1));
+        Pulled.Builder pulled = Pulled.newBuilder().setOutranked(!relays.isFirst(pull.getRank(), nowMillis));
+        int mostPages = Math.ceilDiv(PULL_PAGES, Math.max(1, shard.shards() - 1));
         int bytes = 0;
         for (int i = 0; i < shard.shards() && bytes < PULL_BYTES; i++) {
             int destination = turn;
             turn = (turn + 1) % shard.shards();
             OutboxStream stream = streams.of(destination);
+            boolean failing = pull.getFailingDestinationsList().contains(destination);
+            boolean first = relaysTo.of(destination).isFirst(pull.getRank() + (failing ? FAILING_RANKS : 0), nowMillis);
+            // A backup that took fresh sends would only split the first relay's parcels.
+            long leastAgeMillis = first ? 0 : Integer.toUnsignedLong(pull.getLeaseMillis());
+            int pages = first ? mostPages : 1;
             if (stream.isLeased(nowMillis) || pull.getSkipDestinationsList().contains(destination)) {
                 continue;
             }
@@ -96,13 +96,14 @@ final class Outbox {
                 List<ByteString> sends = stream.oldest(
                         pull.getPaced() ? Math.clamp(pull.getPagesOrDefault(destination, 1), 1, pages) : pages);
                 // A backup's lease would stop the first relay, whenever that is merely slow.
-                if (!pulled.getOutranked()) {
+                if (first) {
+                    pulled.addFirstFor(destination);
                     stream.lease(sends.size(), nowMillis, Integer.toUnsignedLong(pull.getLeaseMillis()));
                 }
                 Parcel parcel = parcelFor(destination).addAllSends(sends).build();
                 bytes += parcel.getSerializedSize();
                 pulled.addParcels(parcel);
-            } else if (!pulled.getOutranked() && links.needsComparing(destination)) {
+            } else if (failing || (first && links.needsComparing(destination))) {
                 pulled.addComparisons(parcelFor(destination));
             }
         }

@@ -179,6 +179,36 @@ class SettlementTest {
     }
 
     @Test
+    void aStreamThatTheFirstRelayCannotDeliverGoesToTheNextUntilItCan(@TempDir Path folder) throws IOException {
+        StoreRequest cutOff = StoreRequest.newBuilder()
+                .setPull(Pull.newBuilder().setLeaseMillis(300).addFailingDestinations(1))
+                .build();
+        StoreRequest backup = StoreRequest.newBuilder()
+                .setPull(Pull.newBuilder().setRank(1).setLeaseMillis(300))
+                .build();
+        try (Replica source = new Replica(folder, 0, 3)) {
+            source.ask(cutOff);
+            source.ask(backup);
+            for (int page = 0; page < 5; page++) {
+                source.decide(transaction(
+                        PAYER, applying().addAllSends(Collections.nCopies(1000, send(PAYEES.get(1))))));
+            }
+
+            Pulled tried = source.ask(cutOff).getPulled();
+            assertThat(tried.getParcelsList()).isEmpty();
+            assertThat(tried.getComparisonsList())
+                    .extracting(Parcel::getDestination)
+                    .contains(1);
+            assertThat(source.ask(backup).getPulled().getParcels(0).getSendsCount())
+                    .isEqualTo(5000);
+
+            source.pass(300);
+            assertThat(source.ask(pull(300)).getPulled().getParcels(0).getSendsCount())
+                    .isEqualTo(5000);
+        }
+    }
+
+    @Test
     void aFullStreamRefusesOnlyItsOwnSendersAndLeavesTheirKeysOpen(@TempDir Path folder) throws IOException {
         try (Replica source = new Replica(folder, 0, 3)) {
             source.decide(payment("early", 1));

@@ -24,7 +24,7 @@ final class Imports {
         return Records.parse(ImportRecord.parser(), table, StorageKeys.importFrom(source));
     }
 
-    ShipmentReceipt take(Shipment shipment) {
+    ShipmentReceipt take(Shipment shipment, long nowMillis) {
         InvalidRequest.unless(
                 shipment.getTarget() == holdings.number()
                         && Integer.compareUnsigned(shipment.getSource(), holdings.number()) < 0
@@ -39,7 +39,7 @@ final class Imports {
                 && (shipment.hasOpening() || shipment.getAttempt() == copy.getAttempt())
                 && copy.getSoiled().isEmpty();
         if (belongs && shipment.getSequence() == copy.getSequence() + 1) {
-            unload(shipment, copy);
+            unload(shipment, copy, nowMillis);
         }
         table.put(StorageKeys.importFrom(shipment.getSource()), copy.build().toByteArray());
         boolean taken = belongs && shipment.getSequence() <= copy.getSequence();
@@ -69,11 +69,11 @@ final class Imports {
                 .setSoiled(unloading.discard(notYetHere(used)).toBytes());
     }
 
-    private void unload(Shipment shipment, ImportRecord.Builder copy) {
+    private void unload(Shipment shipment, ImportRecord.Builder copy, long nowMillis) {
         Slots awaited = notYetHere(Slots.parse(copy.getAwaited()));
         Slots granted = Slots.parse(shipment.getGranted());
         InvalidRequest.unless(granted.minus(awaited).isEmpty(), "a shipment grants slots that were not copied");
-        unloading.unload(shipment, awaited);
+        unloading.unload(shipment, awaited, nowMillis);
         if (!granted.isEmpty()) {
             holdings.open(granted);
         }

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
@@ -26,6 +27,7 @@ final class OnceKeys {
     private final Table table;
     private final ShardKeyFilter filter;
     private final KeyHashes hashes;
+    private final Holdings holdings;
     private final Owners owners;
     private final PaidKeys paid;
     private final SharedReads shared;
@@ -35,21 +37,15 @@ final class OnceKeys {
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(
-            Table table,
-            ShardKeyFilter filter,
-            KeyHashes hashes,
-            ShardFeeds feeds,
-            Owners owners,
-            PaidKeys paid,
-            StateMetrics metrics) {
+    OnceKeys(Storage storage, Holdings holdings, ShardFeeds feeds, Owners owners, PaidKeys paid, StateMetrics metrics) {
         this.owners = owners;
         this.paid = paid;
+        this.holdings = holdings;
+        this.table = storage.table();
         this.shared = new SharedReads(table);
         this.metrics = metrics;
-        this.filter = filter;
-        this.hashes = hashes;
-        this.table = table;
+        this.filter = storage.tableFilter();
+        this.hashes = storage.keyHashes();
         this.expiries = feeds.open(StorageKeys.EXPIRIES);
     }
 
@@ -97,23 +93,46 @@ final class OnceKeys {
         byte[] key = StorageKeys.onceKey(owner.key(), once.getKey());
         Decision.Builder kept = decision.toBuilder();
         ByteString sharedReads = decision.getFoundCount() == 0 ? ByteString.EMPTY : shared.share(owner.key(), kept);
-        store(
-                owner,
-                key,
-                KeyRecord.newBuilder()
-                        .setFingerprint(once.getFingerprint())
-                        .setDecision(kept.build().toByteString())
-                        .setSharedReads(sharedReads));
+        KeyRecord.Builder record = KeyRecord.newBuilder()
+                .setFingerprint(once.getFingerprint())
+                .setDecision(kept.build().toByteString())
+                .setSharedReads(sharedReads);
         if (once.getExpires() && decision.getState() == Decision.State.APPLIED) {
-            long dueMillis = Math.ceilDiv(nowMillis + RETENTION_MILLIS, EXPIRY_STEP_MILLIS) * EXPIRY_STEP_MILLIS;
-            expiries.append(ExpiryRecord.newBuilder()
-                    .setDueMillis(dueMillis)
-                    .setStorageKey(ByteString.copyFrom(key))
-                    .setSharedReads(sharedReads)
-                    .build()
-                    .toByteString());
-            nextDueMillis = Math.min(nextDueMillis, dueMillis);
+            expireLater(key, record, false, nowMillis);
         }
+        store(owner, key, record);
+    }
+
+    /** Stores what a shipment has among the once-keys. One that expires is kept for a whole day more, in this shard's time. */
+    void adopt(byte[] key, ByteString value, long nowMillis) {
+        index(key);
+        table.put(key, StorageKeys.isSharedReads(key) ? value.toByteArray() : rescheduled(key, value, nowMillis));
+    }
+
+    private byte[] rescheduled(byte[] key, ByteString value, long nowMillis) {
+        try {
+            KeyRecord.Builder record = KeyRecord.parseFrom(value).toBuilder();
+            if (record.getDueMillis() != 0) {
+                expireLater(key, record, true, nowMillis);
+            }
+            return record.build().toByteArray();
+        } catch (InvalidProtocolBufferException e) {
+            // A shipment is taken whole or not at all, and other values are not checked either.
+            return value.toByteArray();
+        }
+    }
+
+    private void expireLater(byte[] key, KeyRecord.Builder record, boolean moved, long nowMillis) {
+        long dueMillis = Math.ceilDiv(nowMillis + RETENTION_MILLIS, EXPIRY_STEP_MILLIS) * EXPIRY_STEP_MILLIS;
+        record.setDueMillis(dueMillis);
+        expiries.append(ExpiryRecord.newBuilder()
+                .setDueMillis(dueMillis)
+                .setStorageKey(ByteString.copyFrom(key))
+                .setSharedReads(record.getSharedReads())
+                .setMoved(moved)
+                .build()
+                .toByteString());
+        nextDueMillis = Math.min(nextDueMillis, dueMillis);
     }
 
     /** Forgets at most one page of the keys that are due, so that no log entry takes long. */
@@ -130,13 +149,29 @@ final class OnceKeys {
                 nextDueMillis = expiry.getDueMillis();
                 break;
             }
-            table.delete(expiry.getStorageKey().toByteArray());
-            if (!expiry.getSharedReads().isEmpty()) {
-                shared.release(expiry.getSharedReads());
-            }
+            forget(expiry, nowMillis);
             through++;
         }
         expiries.trim(through);
+    }
+
+    private void forget(ExpiryRecord expiry, long nowMillis) {
+        byte[] key = expiry.getStorageKey().toByteArray();
+        if (expiry.getMoved()) {
+            KeyRecord record = Records.parse(KeyRecord.parser(), table, key);
+            if (record.getDueMillis() != expiry.getDueMillis()) {
+                return;
+            }
+            // Until its slot is here, only its source may change it, and the count of its shared reads.
+            if (holdings.placement().shardOfSlot(StorageKeys.slot(key)) < holdings.number()) {
+                table.put(key, rescheduled(key, record.toByteString(), nowMillis));
+                return;
+            }
+        }
+        table.delete(key);
+        if (!expiry.getSharedReads().isEmpty()) {
+            shared.release(expiry.getSharedReads());
+        }
     }
 
     private @Nullable KeyRecord find(Owner owner, String key) {
@@ -174,10 +209,14 @@ final class OnceKeys {
 
     private void store(Owner owner, byte[] key, KeyRecord.Builder record) {
         owner.head().noteKey(key);
+        index(key);
+        table.put(key, record.build().toByteArray());
+    }
+
+    private void index(byte[] key) {
         int hash = StorageKeys.shortHash(key);
         filter.add(hash);
         hashes.add(hash);
-        table.put(key, record.build().toByteArray());
     }
 
     /** The reads are left out: they can be long, and only a replay needs them. */

@@ -55,7 +55,7 @@ final class Shard {
                 Shelves.storedName(id.number(), id.founding()));
         this.keyHashes = storage.keyHashes();
         PaidKeys paid = new PaidKeys(storage.archive(), storage.origins(), storage.archiveFilter(), metrics);
-        this.keys = new OnceKeys(table, storage.tableFilter(), keyHashes, feeds, owners, paid, metrics);
+        this.keys = new OnceKeys(storage, holdings, feeds, owners, paid, metrics);
         this.published = new PublishedChanges(feeds);
         PerShard<Feed> outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
         this.links = new Links(holdings, table, outgoing, stored);
@@ -66,7 +66,7 @@ final class Shard {
         this.transactions = new Transactions(holdings, owners, keys, mutations, outbox, links);
         this.payments = new Payments(holdings, accounts, keys, paid, outbox, transactions);
         this.departures = new Departures(holdings, links, () -> new Export(holdings, storage, owners, published));
-        this.imports = new Imports(holdings, table, new Unloading(storage, accounts, paid, owners));
+        this.imports = new Imports(holdings, table, new Unloading(storage, accounts, paid, keys, owners));
     }
 
     long appliedIndex() {
@@ -175,7 +175,7 @@ final class Shard {
                 }
                 case SHIPMENT -> {
                     testimony.changing();
-                    response.setShipmentReceipt(imports.take(request.getShipment()));
+                    response.setShipmentReceipt(imports.take(request.getShipment(), appliedTimeMillis()));
                 }
                 default -> throw new InvalidRequest("not a write");
             }

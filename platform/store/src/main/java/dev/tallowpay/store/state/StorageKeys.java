@@ -75,6 +75,12 @@ final class StorageKeys {
         return key[KIND_AT] == ONCE_KEY;
     }
 
+    /** For one of the once-keys' kind: whether it is a {@link #sharedReads} key, or that of its count. */
+    static boolean isSharedReads(byte[] key) {
+        int name = KIND_AT + 2 + Byte.toUnsignedInt(key[KIND_AT + 1]);
+        return name < key.length && key[name] == (byte) 0xFF;
+    }
+
     /** A shelf's keys lie in the slot that its name hashes to, but do not belong to it. */
     static boolean isOfAShelf(byte[] key) {
         int end = KIND_AT + 2 + SHELF.length;

@@ -17,12 +17,14 @@ final class Unloading {
     private final Storage storage;
     private final Accounts accounts;
     private final PaidKeys paid;
+    private final OnceKeys onceKeys;
     private final Owners owners;
 
     /** Its slot has nothing to discard before this key. A replica that has forgotten it finds the same keys, more slowly. */
     private byte @Nullable [] lastDiscarded;
 
-    Unloading(Storage storage, Accounts accounts, PaidKeys paid, Owners owners) {
+    Unloading(Storage storage, Accounts accounts, PaidKeys paid, OnceKeys onceKeys, Owners owners) {
+        this.onceKeys = onceKeys;
         this.storage = storage;
         this.accounts = accounts;
         this.paid = paid;
@@ -34,7 +36,7 @@ final class Unloading {
     }
 
     /** Does all of it, or nothing if any part is of another slot. */
-    void unload(Shipment shipment, Slots awaited) {
+    void unload(Shipment shipment, Slots awaited, long nowMillis) {
         List<Fact> facts =
                 shipment.getFactsList().stream().map(Unloading::parse).toList();
         List<byte[]> subjects =
@@ -52,7 +54,11 @@ final class Unloading {
         lastDiscarded = null;
         for (int i = 0; i < keys.size(); i++) {
             Shipment.Entry entry = shipment.getEntries(i);
-            write(keys.get(i), entry.hasValue() ? entry.getValue() : null);
+            if (entry.hasValue() && StorageKeys.isOnceKey(keys.get(i))) {
+                onceKeys.adopt(keys.get(i), entry.getValue(), nowMillis);
+            } else {
+                write(keys.get(i), entry.hasValue() ? entry.getValue() : null);
+            }
         }
         accounts.prefetch(subjects);
         for (int i = 0; i < facts.size(); i++) {
@@ -95,17 +101,12 @@ final class Unloading {
         return keys.size() < DISCARDED_AT_ONCE;
     }
 
-    /** A once-key comes without its place in the queue of those that expire, and so is kept for good. */
     private void write(byte[] key, @Nullable ByteString value) {
         if (StorageKeys.isHead(key)) {
             storage.heads().replace(key, value == null ? null : value.toByteArray());
         } else if (value == null) {
             storage.table().delete(key);
         } else {
-            if (StorageKeys.isOnceKey(key)) {
-                storage.tableFilter().add(StorageKeys.shortHash(key));
-                storage.keyHashes().add(StorageKeys.shortHash(key));
-            }
             storage.table().put(key, value.toByteArray());
         }
     }

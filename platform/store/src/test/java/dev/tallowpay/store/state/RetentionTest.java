@@ -57,6 +57,50 @@ class RetentionTest {
     }
 
     @Test
+    void aMovedKeyExpiresOnceThoughItWasCopiedTwice() throws IOException {
+        try (Replica source = new Replica(folder.resolve("source"), 0, 1);
+                Replica target = new Replica(folder.resolve("target"), 1, 1)) {
+            source.decide(transaction("o", once("edit").setExpires(true), applying()));
+            source.decide(transaction("o", once("payment"), applying()));
+            Carrier carrier = new Carrier(source, target);
+            carrier.give(Stream.of("o"));
+            carrier.untilAGrant();
+            source.beginTerm();
+            target.pass(DAY_MILLIS / 2);
+            carrier.finish();
+
+            target.pass(DAY_MILLIS - 1);
+            target.applyEntry(List.of());
+            assertThat(stateOf(target, "edit")).isEqualTo(Decision.State.APPLIED);
+
+            target.reopen();
+            target.pass(1);
+            target.applyEntry(List.of());
+            assertThat(stateOf(target, "edit")).isEqualTo(Decision.State.OPEN);
+            assertThat(stateOf(target, "payment")).isEqualTo(Decision.State.APPLIED);
+        }
+    }
+
+    @Test
+    void aKeyWhoseCopyTakesOverADayIsLeftToItsSourceUntilItHasMoved() throws IOException {
+        try (Replica source = new Replica(folder.resolve("source"), 0, 1);
+                Replica target = new Replica(folder.resolve("target"), 1, 1)) {
+            source.decide(transaction("o", once("edit").setExpires(true), applying()));
+            Carrier carrier = new Carrier(source, target);
+            carrier.give(Stream.of("o"));
+            var grant = carrier.untilAGrant().getLast();
+            target.pass(DAY_MILLIS);
+            target.applyEntry(List.of());
+            carrier.deliver(grant);
+            assertThat(stateOf(target, "edit")).isEqualTo(Decision.State.APPLIED);
+
+            target.pass(DAY_MILLIS);
+            target.applyEntry(List.of());
+            assertThat(stateOf(target, "edit")).isEqualTo(Decision.State.OPEN);
+        }
+    }
+
+    @Test
     void manyKeysThatFallDueTogetherAreForgottenAPageAnEntry() throws IOException {
         try (Replica replica = new Replica(folder, 0, 1)) {
             replica.applyEntry(IntStream.range(0, 2500)

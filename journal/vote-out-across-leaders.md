@@ -20,3 +20,4 @@ Appends say which voter is silent and for how long, and a new leader counts on f
 
 That was left on purpose. A vote-out lets the other two restart without the third's report, and this one still reports. Its vote did harm in three ways, each now mended: [the floor](store-floor-from-full-disk.md),
 [a vote-out beside it](store-vote-out-beside-full-disk.md) and [the leader's log](store-stuck-follower-fills-leader.md). With its vote it is of use as soon as it has room, even if another has failed by then. Without, it would not be.
+It also reports after it has been [restarted on the full disk](store-start-on-full-disk.md). One that cannot start at all is silent, and is voted out.

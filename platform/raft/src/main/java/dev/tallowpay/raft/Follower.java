@@ -48,7 +48,7 @@ final class Follower {
         }
         long index = previous.index();
         for (Entry entry : append.getEntriesList()) {
-            if (!take(index + 1, entry)) {
+            if (!log.take(index + 1, entry)) {
                 break;
             }
             index++;
@@ -58,20 +58,6 @@ final class Follower {
         log.commitTo(Math.min(leaderCommit, verified));
         // New entries get one reply, after the sync. Anything else is answered without the disk.
         replyDue |= append.getEntriesCount() == 0 || index <= log.durable();
-    }
-
-    private boolean take(long index, Entry entry) {
-        if (index <= log.base().index() || log.contains(new Position(index, entry.getTerm()))) {
-            return true;
-        }
-        if (!log.hasRoom()) {
-            return false;
-        }
-        if (index <= log.last().index()) {
-            log.truncateAfter(index - 1);
-        }
-        log.append(entry);
-        return true;
     }
 
     private void reject(Append append, Position previous) {

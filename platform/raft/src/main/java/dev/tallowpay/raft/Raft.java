@@ -35,6 +35,7 @@ public final class Raft {
     private final Member member;
     private final RaftLog log;
     private final Rejoin rejoin;
+    private final Backfill backfill;
     private final Election election;
     private final RandomGenerator random;
     private @Nullable Leader leader;
@@ -61,6 +62,7 @@ public final class Raft {
                 new AwakeClock(host::nanos),
                 host);
         rejoin = new Rejoin(member);
+        backfill = new Backfill(member, rejoin);
         election = new Election(member, rejoin, random);
     }
 
@@ -68,6 +70,7 @@ public final class Raft {
         member.clock().tick();
         if (leader == null) {
             rejoin.tick(election.heardLeaderLately());
+            backfill.tick(election.heardLeaderLately());
             if (!rejoin.informed()) {
                 election.holdBack();
             }
@@ -97,7 +100,8 @@ public final class Raft {
             leader = null;
             follower = null;
             election.enter(message.getTerm());
-        } else if (message.getTerm() < log.term() && (message.hasAppend() || message.hasCanvass())) {
+        } else if (message.getTerm() < log.term()
+                && (message.hasAppend() || message.hasCanvass() || message.hasTailRequest())) {
             member.send(from, Message.newBuilder());
         }
         return message.getTerm() == log.term();
@@ -128,6 +132,13 @@ public final class Raft {
                 }
             }
             case HANDOVER -> election.stand(true);
+            case TAIL_REQUEST -> backfill.onRequest(from, message.getTailRequest());
+            case TAIL -> {
+                if (backfill.onTail(message.getTail())) {
+                    // What it knew of its agreement with a leader no longer holds.
+                    follower = null;
+                }
+            }
             default -> {}
         }
     }

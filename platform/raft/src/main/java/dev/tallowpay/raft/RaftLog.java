@@ -138,7 +138,22 @@ final class RaftLog {
         dirty = true;
     }
 
-    void truncateAfter(long index) {
+    /** Puts another log's entry in its place, if all before it agree. Returns false if there is no room. */
+    boolean take(long index, Entry entry) {
+        if (index <= base().index() || contains(new Position(index, entry.getTerm()))) {
+            return true;
+        }
+        if (!hasRoom()) {
+            return false;
+        }
+        if (index <= last().index()) {
+            truncateAfter(index - 1);
+        }
+        append(entry);
+        return true;
+    }
+
+    private void truncateAfter(long index) {
         if (index < commit) {
             throw new IllegalStateException("the leader contradicts committed entry " + (index + 1)
                     + "; more than one disk of this group must have been lost");

@@ -37,6 +37,7 @@ public final class Rejoin {
     private List<Integer> unheard = List.of();
     private long highestTerm;
     private Position floor = Position.ORIGIN;
+    private int floorHolder = Holders.NOBODY;
     private boolean mayVoteEmpty;
     private boolean informed;
     private boolean caughtUp;
@@ -74,6 +75,15 @@ public final class Rejoin {
     boolean caughtUp() {
         caughtUp = caughtUp || (hasASay() && log.durableTerm() >= highestTerm && log.durablyCovers(floor));
         return caughtUp;
+    }
+
+    /** Whether only entries keep it from having its full say. An empty replica gets none but a leader's. */
+    boolean lacksFloor() {
+        return !caughtUp() && hasASay() && !log.last().covers(floor);
+    }
+
+    int floorHolder() {
+        return floorHolder;
     }
 
     boolean mayVoteFor(Position candidate) {
@@ -164,6 +174,7 @@ public final class Rejoin {
         if (conflict.isEmpty() && unheard.isEmpty()) {
             countEmptyDisks(latest, others, heard);
             accept(heard.values());
+            heard.forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
         } else if (!informed) {
             obstacle = conflict.filter(found -> found == Obstacle.STRANGER || unheard.isEmpty())
                     .orElse(null);

@@ -41,8 +41,8 @@ final class Incoming extends Connection {
     }
 
     /** Empty unless the peer is a node, and has proved it. */
-    Optional<Tier> tier() {
-        return hello != null && trusted() && !fromOperator() ? Optional.of(hello.tier()) : Optional.empty();
+    Optional<Frame.Hello> node() {
+        return hello != null && trusted() && !fromOperator() ? Optional.of(hello) : Optional.empty();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -85,10 +86,12 @@ final class Listener {
 
     /** Drops the messages of a node that the roster lacks. */
     void deliver(Frame.Hello from, byte[] message) {
-        List<Peer> tier = roster.tier(from.tier());
-        if (from.index() >= 0 && from.index() < tier.size()) {
-            receiver.accept(tier.get(from.index()), message);
-        }
+        listed(from).ifPresent(peer -> receiver.accept(peer, message));
+    }
+
+    private Optional<Peer> listed(Frame.Hello node) {
+        List<Peer> tier = roster.tier(node.tier());
+        return node.index() >= 0 && node.index() < tier.size() ? Optional.of(tier.get(node.index())) : Optional.empty();
     }
 
     void follow(Roster next) {
@@ -107,14 +110,14 @@ final class Listener {
     Callers callers() {
         long since = loop.nanos() - LATELY_NANOS;
         return new Callers(
-                tiersOf(connection -> connection.heardAt() - since > 0),
-                tiersOf(connection -> connection.pingedTwiceAfter(since)));
+                nodesOf(connection -> connection.heardAt() - since > 0),
+                nodesOf(connection -> connection.pingedTwiceAfter(since)));
     }
 
-    private Set<Tier> tiersOf(Predicate<Incoming> which) {
+    private Set<Peer> nodesOf(Predicate<Incoming> which) {
         return connections.stream()
                 .filter(which)
-                .flatMap(connection -> connection.tier().stream())
+                .flatMap(connection -> connection.node().flatMap(this::listed).stream())
                 .collect(Collectors.toSet());
     }
 

@@ -10,13 +10,13 @@ import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.ForeignFolderException;
 import dev.tallowpay.store.folder.Seat;
 import dev.tallowpay.store.replica.Bystander;
+import dev.tallowpay.store.replica.PendingStart;
 import dev.tallowpay.store.replica.Replica;
 import dev.tallowpay.store.state.OtherShardException;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 
 /** Starts a store node: one replica of one shard, with its state in RocksDB. */
@@ -26,33 +26,33 @@ public final class StoreRole {
     private StoreRole() {}
 
     /**
-     * Call on the loop. A folder that is another's is refused, and one that is damaged is rebuilt. Throws if the folder
-     * is in use, or the disk fails.
+     * Call on the loop. A folder that is another's is refused, and one that is damaged is rebuilt. A disk that
+     * fails is waited for. Throws if the folder is in use, or may not be written.
      */
     public static Role start(Node node, long cluster, StoreSettings settings) {
         DataFolder folder =
                 new DataFolder(settings.dataDir(), Seat.of(cluster, node.self().index()));
+        return PendingStart.of(node.loop(), () -> start(node, folder, settings));
+    }
+
+    private static Role start(Node node, DataFolder folder, StoreSettings settings) throws IOException {
         try {
-            try {
-                folder.takeBack();
-                return open(node, folder, settings);
-            } catch (IOException e) {
-                if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {
-                    return Bystander.start(node, folder.seat(), String.valueOf(e.getMessage()));
-                }
-                if (!(e instanceof CorruptLogException || e instanceof DamagedFolderException)) {
-                    throw e;
-                }
-                LOG.log(
-                        Level.ERROR,
-                        "Rebuilding from the peers, and keeping the old data in {0} until then: {1}",
-                        folder.damaged(),
-                        e.getMessage());
-                folder.setAside();
-                return open(node, folder, settings);
-            }
+            folder.takeBack();
+            return open(node, folder, settings);
         } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
+            if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {
+                return Bystander.start(node, folder.seat(), String.valueOf(e.getMessage()));
+            }
+            if (!(e instanceof CorruptLogException || e instanceof DamagedFolderException)) {
+                throw e;
+            }
+            LOG.log(
+                    Level.ERROR,
+                    "Rebuilding from the peers, and keeping the old data in {0} until then: {1}",
+                    folder.damaged(),
+                    e.getMessage());
+            folder.setAside();
+            return open(node, folder, settings);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tallowpay.raft.sim;
 
 import static dev.tallowpay.raft.sim.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.raft.Raft;
 import java.util.List;
@@ -76,9 +75,9 @@ class StuckReplicaTest {
         assertThat(group.longestOutageMillis(5_000)).isLessThan(RECOVERY_MILLIS);
     }
 
-    /** A known issue: only the full replica has the floor, and it cannot lead. */
+    /** Only the full replica has the floor, and it cannot lead. */
     @Test
-    void expectedToFailTwoReplicasRejoinBesideAFullDiskThatIsAheadOfThem() {
+    void twoReplicasRejoinBesideAFullDiskThatIsAheadOfThem() {
         List<Machine> mended = List.of(group.machine(1), group.machine(2));
         mended.forEach(machine -> machine.setDiskFull(true));
         group.world().runFor(1_000);
@@ -88,8 +87,7 @@ class StuckReplicaTest {
         mended.forEach(machine -> machine.setDiskFull(false));
         mended.forEach(Machine::start);
 
-        assertThatThrownBy(() -> assertThat(group.longestOutageMillis(5_000)).isLessThan(RECOVERY_MILLIS))
-                .isInstanceOf(AssertionError.class);
+        assertThat(group.longestOutageMillis(5_000)).isLessThan(RECOVERY_MILLIS);
         group.machine(0).setDiskFull(false);
         group.settle();
     }

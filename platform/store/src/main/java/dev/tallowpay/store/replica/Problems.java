@@ -2,6 +2,7 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.store.folder.DataFolder;
+import java.io.IOException;
 import java.nio.file.Files;
 
 /** What a replica tells the operator when it cannot go on by itself. */
@@ -38,6 +39,10 @@ final class Problems {
         return Files.exists(folder.damaged())
                 ? ". First restart this replica, which then tries its data in " + folder.damaged() + " again"
                 : "";
+    }
+
+    static String diskFailsStart(IOException cause) {
+        return "cannot start until its disk has room or works again, and keeps trying: " + cause.getMessage();
     }
 
     static String otherCluster(String peer) {

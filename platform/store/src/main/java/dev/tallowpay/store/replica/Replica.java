@@ -90,13 +90,15 @@ public final class Replica implements Role {
             throws IOException {
         this.node = node;
         loop = node.loop();
-        peers = new Peers(node, folder.seat());
-        reachability = new Reachability(node, peers);
         this.folder = folder;
         custody = new Custody(folder);
+        folder.clearSnapshots();
         log = FileLog.open(folder.log(), state.appliedIndex(), segmentBytes, settings.disk(), this::post);
         Lineage lineage = LogAndState.lineage(folder, log, state);
         LogAndState.requireMatch(log, state);
+        // All that the disk can fail is above, so that a start can be repeated.
+        peers = new Peers(node, folder.seat());
+        reachability = new Reachability(node, peers);
         applier = new Applier(state, log.base(), custody, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
@@ -365,7 +367,7 @@ public final class Replica implements Role {
         private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
 
         /** Enough to hand over, and little enough to take over from a leader without room. */
-        private static final long SLOW_READS_NANOS = WITHOUT_ROOM_NANOS / 5;
+        private static final long HAMPERED_NANOS = WITHOUT_ROOM_NANOS / 5;
 
         /** So much worse that the leadership goes to a replica that is only damaged. */
         private static final long TORN_NANOS = 5 * WITHOUT_ROOM_NANOS;
@@ -404,10 +406,11 @@ public final class Replica implements Role {
             if (applier.torn()) {
                 return TORN_NANOS;
             }
-            if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOff()) {
+            if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOffFromATier()) {
                 return WITHOUT_ROOM_NANOS;
             }
-            long lag = Math.max(diskWait.lately() ? SLOW_READS_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
+            boolean hampered = diskWait.lately() || reachability.cutOffFromANode();
+            long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
             return Math.max(ticker.starvationNanos(), lag);
         }
     }

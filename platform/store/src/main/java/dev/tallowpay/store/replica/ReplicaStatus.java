@@ -33,6 +33,11 @@ record ReplicaStatus(
                 Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, false, false, false, true, problem, SeatStatus.UNKNOWN);
     }
 
+    static ReplicaStatus unstarted(String problem) {
+        return new ReplicaStatus(
+                Raft.State.REJOINING, 0, 0, 0, 0, 0, 0, true, false, false, false, problem, SeatStatus.UNKNOWN);
+    }
+
     Map<String, Object> toMap() {
         Map<String, Object> facts = new LinkedHashMap<>();
         facts.put("role", refused ? "refused" : role.name().toLowerCase(Locale.ROOT));

@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.snapshot.SnapshotFetcher;
 import dev.tallowpay.raft.snapshot.SnapshotSource;
@@ -8,7 +7,6 @@ import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.state.StateFiles;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,12 +31,9 @@ final class Snapshots implements AutoCloseable {
             Applier applier,
             Executor loop,
             BiConsumer<Integer, Message.Builder> send,
-            BiConsumer<Position, Lineage> restored)
-            throws IOException {
+            BiConsumer<Position, Lineage> restored) {
         this.applier = applier;
         Path folder = data.snapshots();
-        Folders.delete(folder);
-        Folders.create(folder);
         newSource = peer -> new SnapshotSource(
                 folder.resolve("to-" + peer),
                 applier::snapshot,

@@ -30,7 +30,7 @@ final class Database implements AutoCloseable {
     private Rocks rocks;
 
     /** Why RocksDB may take no more tables until it has been opened again. */
-    private volatile @Nullable RocksDBException stoppedBy;
+    private volatile @Nullable Exception stoppedBy;
 
     private Database(Path folder, MemoryBudget memory, Rocks.Mode mode) throws IOException {
         this.folder = folder;
@@ -42,6 +42,20 @@ final class Database implements AutoCloseable {
         Database database = new Database(folder, memory, RocksDB::open);
         ReadAhead.start(database.rocks.db().getLiveFilesMetaData());
         return database;
+    }
+
+    /** RocksDB writes as it opens. If the disk does not let it, the database is opened {@link #stopped}. */
+    static Database openEvenIfFull(Path folder, MemoryBudget memory) throws IOException {
+        try {
+            return open(folder, memory);
+        } catch (IOException e) {
+            if (!StateFiles.isDiskFault(e) || StateFiles.isDamage(e) || !StateFiles.hasTables(folder)) {
+                throw e;
+            }
+            Database database = openReadOnly(folder, memory);
+            database.stoppedBy = e;
+            return database;
+        }
     }
 
     /** Changes none of a checkpoint's files. */
@@ -136,7 +150,7 @@ final class Database implements AutoCloseable {
 
     /** Adds all of the writes or none, durably. A failure does not say which, and it is safe to add the same ones again. */
     void add(WriteBuffer writes) throws IOException {
-        RocksDBException earlier = stoppedBy;
+        Exception earlier = stoppedBy;
         if (earlier != null) {
             throw new IOException(earlier.getMessage(), earlier);
         }

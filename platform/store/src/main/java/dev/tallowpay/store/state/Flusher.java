@@ -84,6 +84,9 @@ final class Flusher implements AutoCloseable {
                 retry(flush, failure, now);
             }
         }
+        if (flush == null) {
+            reopenIfDue(now);
+        }
         if (flush == null
                 && durableIndex < shard.appliedIndex()
                 && (fullness() >= dueAtFullness || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
@@ -173,14 +176,15 @@ final class Flusher implements AutoCloseable {
         if (database.stopped() && StateFiles.isDamage(failure)) {
             throw new StorageException("cannot merge", failure);
         }
-        if (database.stopped() && now - reopenedNanos >= REOPEN_EVERY_NANOS) {
-            reopen();
-        }
+        reopenIfDue(now);
         failing = true;
         start(failed.writes(), failed.index());
     }
 
-    private void reopen() {
+    private void reopenIfDue(long now) {
+        if (!database.stopped() || now - reopenedNanos < REOPEN_EVERY_NANOS) {
+            return;
+        }
         endOtherReaders.run();
         try {
             database.reopen();

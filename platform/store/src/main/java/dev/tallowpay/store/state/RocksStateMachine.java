@@ -176,7 +176,7 @@ public final class RocksStateMachine implements StateMachine {
         if (!Files.exists(checkpoint.resolve("CURRENT"))) {
             throw new IOException(checkpoint + " is not a checkpoint");
         }
-        openAt(checkpoint).close();
+        openAt(checkpoint, Database.open(checkpoint, budget)).close();
         folder.replaceWith(checkpoint);
         abandon();
         reopen(mayWait);
@@ -213,7 +213,8 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public void reopen() throws IOException {
-        opened = openAt(folder.settle());
+        Path files = folder.settle();
+        opened = openAt(files, Database.openEvenIfFull(files, budget));
         appliedAtNanos = System.nanoTime();
     }
 
@@ -231,8 +232,7 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the rest.
-    private Opened openAt(Path files) throws IOException {
-        Database database = Database.open(files, budget);
+    private Opened openAt(Path files, Database database) throws IOException {
         Arena memory = Arena.ofShared();
         Archive archive = null;
         try {

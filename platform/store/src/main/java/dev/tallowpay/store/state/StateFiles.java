@@ -22,6 +22,10 @@ public final class StateFiles {
     /** How RocksDB's errors begin when the disk does not give the bytes of a file that is open. */
     private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file sequentially)");
 
+    /** Neither Java nor RocksDB gives the number of the system's error, only its text. */
+    private static final Pattern DISK_FAULT =
+            Pattern.compile("No space left on device|Disk quota exceeded|Input/output error|Read-only file system");
+
     private StateFiles() {}
 
     /** The flat folder that the state in {@code root} would open, which is what a checkpoint replaces. */
@@ -92,6 +96,13 @@ public final class StateFiles {
         } catch (RocksDBException e) {
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    /** Whether a failure is of a disk that is full or failing, and so may pass without a restart. */
+    public static boolean isDiskFault(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause ->
+                        DISK_FAULT.matcher(String.valueOf(cause.getMessage())).find());
     }
 
     /** Whether a failure means that stored bytes are wrong, missing or unreadable, and not that the disk is full, locked or forbidden. */

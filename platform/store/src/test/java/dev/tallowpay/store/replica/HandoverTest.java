@@ -6,9 +6,11 @@ import static dev.tallowpay.store.replica.TestShard.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.rpc.Callers;
+import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -37,9 +39,22 @@ class HandoverTest {
 
     @Test
     void aLeaderThatOneTierCannotReachHandsOver() {
-        leader.callers = new Callers(Set.of(Tier.PRICING), Set.of());
-        shard.others(leader)
-                .forEach(follower -> follower.callers = new Callers(Set.of(Tier.LEDGER), Set.of(Tier.LEDGER)));
+        cutOffFromLedger(caller(Tier.PRICING, 0));
+    }
+
+    @Test
+    void aLeaderThatOneNodeOfATierCannotReachHandsOver() {
+        cutOffFromLedger(caller(Tier.LEDGER, 1));
+    }
+
+    private static Peer caller(Tier tier, int index) {
+        return new Peer(tier, index, InetSocketAddress.createUnresolved("caller", 1));
+    }
+
+    private void cutOffFromLedger(Peer stillHeard) {
+        Set<Peer> ledger = Set.of(caller(Tier.LEDGER, 0));
+        leader.callers = new Callers(Set.of(stillHeard), Set.of());
+        shard.others(leader).forEach(follower -> follower.callers = new Callers(ledger, ledger));
 
         awaitHeir();
         assertThat(shard.count()).isEqualTo(1);

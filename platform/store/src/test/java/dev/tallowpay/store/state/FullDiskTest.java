@@ -84,9 +84,32 @@ class FullDiskTest {
                 assertThat(replica.find("o", page(0, position, 1)).getEntriesList())
                         .containsExactly(ENTRY);
             }
+            opensOnAFullDisk(replica, Path.of(args[0]), ballast);
             installsASnapshotOnceThereIsRoom(replica, Path.of(args[0]), ballast);
         }
         anIndexFileThatFillsTheDiskIsDeleted(Path.of(args[0], "merged" + Run.SUFFIX));
+    }
+
+    private static void opensOnAFullDisk(Replica replica, Path disk, Path ballast) throws IOException {
+        StateMachine state = replica.state();
+        state.close();
+        fill(ballast);
+        state.reopen();
+        assertThat(replica.balance("o")).isEqualTo(state.appliedIndex());
+
+        Files.delete(ballast);
+        // With nothing to flush, as in an idle cluster that is then backed up.
+        await(() -> state.maintain() && takesACheckpoint(state, disk.resolve("idle")));
+        credit(replica);
+        await(() -> state.maintain() && state.durableIndex() == state.appliedIndex());
+    }
+
+    private static boolean takesACheckpoint(StateMachine state, Path folder) {
+        try {
+            return state.checkpoint(folder) > 0;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static void anIndexFileThatFillsTheDiskIsDeleted(Path file) {

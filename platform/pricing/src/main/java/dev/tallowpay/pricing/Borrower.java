@@ -44,10 +44,7 @@ final class Borrower {
         }
         asking = true;
         CallContext context = CallContext.of(Flow.PRICE_FEED, Deadline.after(BUDGET, node.loop()), Trace.NONE);
-        WantedPrices wanted = WantedPrices.newBuilder()
-                .setFrom(from)
-                .setPosition(copy.position())
-                .build();
+        WantedPrices wanted = copy.wanted(from);
         node.dependency(Tier.PRICING).call(new Call(context, shard, wanted.toByteArray()), this::replied);
     }
 

@@ -148,7 +148,7 @@ final class Catalog {
         Shelf shelf = shelves.get(shard);
         if (shelf.copy().prefetchAfter() != null) {
             shelf.readThrough().fetchAll();
-        } else if (shelf.copy().position() < wanted.getPosition()) {
+        } else if (!shelf.copy().hasReached(wanted)) {
             shelf.feed().wanted();
             shelf.feed().pollIfDue();
         } else {

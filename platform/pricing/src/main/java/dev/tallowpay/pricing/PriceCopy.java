@@ -2,6 +2,7 @@ package dev.tallowpay.pricing;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.LentPrices;
+import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.wire.Span;
@@ -31,6 +32,11 @@ final class PriceCopy {
     private final Coverage coverage;
     private final PriceTable table;
     private long position = NOWHERE;
+
+    /** Tells the shard's history up to that position from others, in which it has lost writes. */
+    private long mark;
+
+    private long begunAt;
     private long asOf;
     private String prefetchedThrough = "";
     private boolean prefetchedAll;
@@ -66,6 +72,10 @@ final class PriceCopy {
         return position;
     }
 
+    long mark() {
+        return mark;
+    }
+
     void limitTo(long maxBytes) {
         table.limitTo(maxBytes);
     }
@@ -93,6 +103,7 @@ final class PriceCopy {
         cover(openIn(changes.getHolding()), sentAt);
         if (changes.getReset()) {
             table.clear();
+            begunAt = loop.nanos();
         }
         if (coverage.hasSettledAfterGrowing() || changes.getReset()) {
             prefetchedThrough = "";
@@ -102,6 +113,7 @@ final class PriceCopy {
             put(change.getRow(), !table.full());
         }
         position = changes.getPosition();
+        mark = changes.getMark();
         if (!changes.getMore()) {
             confirm(sentAt);
         }
@@ -111,12 +123,14 @@ final class PriceCopy {
      * Whether rows read at this position may be kept. If the feed has overtaken the read, it may have
      * passed a change to one of them, and would never correct it.
      */
-    boolean accepts(long readPosition, Slots open, long sentAt) {
+    boolean accepts(long readPosition, long readMark, Slots open, long sentAt) {
         cover(open, sentAt);
         if (!started()) {
             position = readPosition;
+            mark = readMark;
+            begunAt = loop.nanos();
             asOf = sentAt;
-        } else if (readPosition == position) {
+        } else if (readPosition == position && readMark == mark) {
             confirm(sentAt);
         }
         return readPosition >= position;
@@ -140,6 +154,23 @@ final class PriceCopy {
             prefetchedThrough = rows.isEmpty() ? after : rows.getLast().getName();
             prefetchedAll = !more;
         }
+    }
+
+    WantedPrices wanted(long from) {
+        return WantedPrices.newBuilder()
+                .setFrom(from)
+                .setPosition(position)
+                .setMark(mark)
+                .setBegunNanosAgo(loop.nanos() - begunAt)
+                .build();
+    }
+
+    /** Whether this copy has come as far as another node's, and in the same history of the shard. */
+    boolean hasReached(WantedPrices wanted) {
+        boolean sameHistory = (position == wanted.getPosition() && mark == wanted.getMark())
+                || !wanted.hasBegunNanosAgo()
+                || loop.nanos() - asOf < wanted.getBegunNanosAgo();
+        return position >= wanted.getPosition() && sameHistory;
     }
 
     /** A part of this copy, for another node. */

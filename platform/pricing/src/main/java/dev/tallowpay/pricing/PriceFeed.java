@@ -54,7 +54,8 @@ final class PriceFeed {
     private void poll() {
         polling = true;
         sentAt = clock.nanos();
-        Tail.Builder tail = Tail.newBuilder().setAfter(copy.position()).setLimit(StoreLimits.PAGE_ITEMS);
+        Tail.Builder tail =
+                Tail.newBuilder().setAfter(copy.position()).setMark(copy.mark()).setLimit(StoreLimits.PAGE_ITEMS);
         store.ask(shard, StoreRequest.newBuilder().setTail(tail), answer -> answered(answer.getChanges()), _ -> {
             polling = false;
             failed = true;

@@ -139,7 +139,7 @@ final class ReadThrough {
 
     private Map<String, Long> absorb(
             Findings findings, Slots open, int products, @Nullable String prefetchAfter, long sentAt) {
-        boolean keep = copy.accepts(findings.getChangesPosition(), open, sentAt);
+        boolean keep = copy.accepts(findings.getChangesPosition(), findings.getChangesMark(), open, sentAt);
         Map<String, Long> prices = new HashMap<>();
         for (Found found : findings.getFoundList().subList(0, products)) {
             for (Row row : found.getRowsList()) {

@@ -39,6 +39,16 @@ final class Shard implements AutoCloseable {
         host.every(Duration.ofMillis(100), state::maintain);
     }
 
+    /** Returns what takes the shard back to its present data. */
+    Rollback copyTo(Path folder) throws IOException {
+        state.checkpoint(folder);
+        return () -> state.restore(folder, () -> false);
+    }
+
+    interface Rollback {
+        void run() throws IOException;
+    }
+
     Giving give(Move move) {
         return Trusted.parse(
                         StoreResponse.parser(),

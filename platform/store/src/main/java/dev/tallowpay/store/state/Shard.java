@@ -90,6 +90,7 @@ final class Shard {
         owners.saveIfMany();
         keyHashes.takeSupplied();
         links.beginEntry(term);
+        published.beginEntry(index, term, logTimeMillis);
         transactions.beginEntry();
         departures.beginEntry();
         keys.forgetDue(logTimeMillis);
@@ -253,7 +254,7 @@ final class Shard {
                 .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
                 .setChangesPosition(published.position());
         if (Shelves.isShelf(query.getOwner())) {
-            findings.setHolding(holdings.describe());
+            findings.setHolding(holdings.describe()).setChangesMark(published.mark());
         }
         return findings.build();
     }

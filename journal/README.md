@@ -140,6 +140,8 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. The README's [known issues](../README.md#known-issues) are those still open.
 
 - [A backlog of bulky entries could fill a replica's memory](K13-bulky-replay.md)
+- [Moved keys of edits never expired](K15-moved-keys-never-expire.md)
+- [A pricing node's prices passed their fifth of the heap after a growth](K16-prices-pass-their-share.md)
 - [The runs' tables of contents grew for ever](K16-run-contents.md)
 - [The outside audit could not start its cluster](audit-cannot-found-its-cluster.md)
 - [A cut from a deposed leader](backup-deposed-leader-stale-cut.md)
@@ -294,6 +296,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A missing MANIFEST ended every start](store-missing-manifest.md)
 - [A key retired on a restored cluster returned with the next restore](store-second-restore-revives-key.md)
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
+- [A replica that was started on a full disk exited](store-start-on-full-disk.md)
+- [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
 - [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)
 - [One unreadable block crashed a replica at every start](store-unreadable-block.md)

@@ -16,12 +16,14 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
         long replayed = 0;
         Span requestId = Span.EMPTY;
         Span found = Span.EMPTY;
+        Success result = success;
         for (var field = new FieldReader(decision); field.next(); ) {
             switch (field.number()) {
                 case Decision.STATE_FIELD_NUMBER -> state = field.integer();
                 case Decision.REPLAYED_FIELD_NUMBER -> replayed = field.integer();
                 case Decision.REQUEST_ID_FIELD_NUMBER -> requestId = field.span();
                 case Decision.FOUND_FIELD_NUMBER -> found = field.span();
+                case Decision.KEY_FIELD_NUMBER -> result = success.under(field.span());
                 default -> {}
             }
         }
@@ -29,7 +31,7 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
             FieldWriter response = exchange.writer()
                     .integer(Response.REPLAYED_FIELD_NUMBER, replayed)
                     .span(Response.REQUEST_ID_FIELD_NUMBER, requestId);
-            success.writeTo(response, found);
+            result.writeTo(response, found);
             exchange.answer(response);
         } else {
             notApplied(Trusted.parse(Decision.parser(), decision));

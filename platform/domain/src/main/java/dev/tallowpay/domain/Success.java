@@ -12,6 +12,11 @@ public interface Success {
     /** {@code found} is what the branch's read found, if it had one. */
     void writeTo(FieldWriter response, Span found);
 
+    /** For a key that is stored in another spelling than the request's. */
+    default Success under(Span key) {
+        return this;
+    }
+
     /** A result that repeats the request's operation. */
     record Echo(int responseField, RequestView request) implements Success {
         @Override

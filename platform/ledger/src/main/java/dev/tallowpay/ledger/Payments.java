@@ -38,7 +38,12 @@ final class Payments {
     /** What is refundable of an order whose credit has not arrived. */
     private static final long NOT_SETTLED = -1;
 
-    private record Paid(Span orderId, long total) implements Success {
+    private record Paid(Span shopper, Span merchant, Span orderId, long total) implements Success {
+        @Override
+        public Success under(Span key) {
+            return new Paid(shopper, merchant, OrderIds.of(shopper, key, merchant), total);
+        }
+
         @Override
         public void writeTo(FieldWriter response, Span found) {
             response.begin(Response.RECEIPT_FIELD_NUMBER)
@@ -60,7 +65,7 @@ final class Payments {
         Span merchant = Party.MERCHANT.subject(FieldReader.spanOf(checkout, PricedCheckout.MERCHANT_FIELD_NUMBER));
         Span orderId = OrderIds.of(request.caller(), request.key(), merchant);
         long total = FieldReader.integerOf(checkout, PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER);
-        Success paid = new Paid(orderId, total);
+        Success paid = new Paid(request.caller(), merchant, orderId, total);
 
         var price = new FieldReader(checkout);
         if (!price.seek(PricedCheckout.TOTAL_FIELD_NUMBER)) {

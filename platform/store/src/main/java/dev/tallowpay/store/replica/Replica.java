@@ -128,7 +128,8 @@ public final class Replica implements Role {
                         new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
-        probation = new Probation(node, peers.self(), raft, applier::status, this::take);
+        probation = new Probation(
+                node, peers.self(), raft, applier::status, new SpellingCheck(applier::status, this::take));
         console = new StoreConsole(node, probation, applier, folder.snapshots());
     }
 

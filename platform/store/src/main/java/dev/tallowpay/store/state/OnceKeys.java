@@ -30,6 +30,7 @@ final class OnceKeys {
     private final Holdings holdings;
     private final Owners owners;
     private final PaidKeys paid;
+    private final OldSpellings spellings;
     private final SharedReads shared;
     private final Feed expiries;
     private final StateMetrics metrics;
@@ -37,9 +38,10 @@ final class OnceKeys {
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Storage storage, Holdings holdings, ShardFeeds feeds, Owners owners, PaidKeys paid, StateMetrics metrics) {
+    OnceKeys(Storage storage, Holdings holdings, ShardFeeds feeds, Owners owners, PaidKeys paid, OldSpellings spellings, StateMetrics metrics) {
         this.owners = owners;
         this.paid = paid;
+        this.spellings = spellings;
         this.holdings = holdings;
         this.table = storage.table();
         this.shared = new SharedReads(table);
@@ -210,6 +212,7 @@ final class OnceKeys {
     private void store(Owner owner, byte[] key, KeyRecord.Builder record) {
         owner.head().noteKey(key);
         index(key);
+        record.setQuoted(spellings.noteSettled(owner.key(), key));
         table.put(key, record.build().toByteArray());
     }
 

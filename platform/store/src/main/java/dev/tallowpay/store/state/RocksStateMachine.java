@@ -99,6 +99,7 @@ public final class RocksStateMachine implements StateMachine {
     public boolean maintain() {
         opened().flusher().poll();
         opened().warmup().poll();
+        opened().shard().maintain();
         boolean hasRoom = hasRoom();
         // Log time moves only with entries, and there are none while every ledger is down.
         long logTimeMillis = appliedTimeMillis() + (System.nanoTime() - appliedAtNanos) / 1_000_000;
@@ -118,7 +119,9 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public Map<String, Object> status() {
-        return opened().shard().agreement().toMap();
+        Map<String, Object> facts = opened().shard().agreement().toMap();
+        opened().shard().spellings().addTo(facts);
+        return facts;
     }
 
     @Override

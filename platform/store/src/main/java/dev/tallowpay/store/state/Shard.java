@@ -30,6 +30,7 @@ final class Shard {
     private final Owners owners;
     private final KeyHashes keyHashes;
     private final OnceKeys keys;
+    private final OldSpellings spellings;
     private final PublishedChanges published;
     private final Links links;
     private final Outbox outbox;
@@ -39,6 +40,7 @@ final class Shard {
     private final Payments payments;
     private final Departures departures;
     private final Imports imports;
+    private final long openedAt;
 
     Shard(ShardId id, Storage storage, StateMetrics metrics) {
         ShardRecord stored = storage.stored();
@@ -55,7 +57,9 @@ final class Shard {
                 Shelves.storedName(id.number(), id.founding()));
         this.keyHashes = storage.keyHashes();
         PaidKeys paid = new PaidKeys(storage.archive(), storage.origins(), storage.archiveFilter(), metrics);
-        this.keys = new OnceKeys(storage, holdings, feeds, owners, paid, metrics);
+        this.openedAt = stored.getAppliedIndex();
+        this.spellings = new OldSpellings(table, storage.origins(), stored.getFormat() == 1);
+        this.keys = new OnceKeys(storage, holdings, feeds, owners, paid, spellings, metrics);
         this.published = new PublishedChanges(feeds);
         PerShard<Feed> outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
         this.links = new Links(holdings, table, outgoing, stored);
@@ -63,7 +67,7 @@ final class Shard {
         this.outbox = new Outbox(holdings, outgoing, links, testimony);
         Mutations mutations = new Mutations(owners, accounts, published);
         this.inbox = new Inbox(holdings, checks, mutations, links, outbox);
-        this.transactions = new Transactions(holdings, owners, keys, mutations, outbox, links);
+        this.transactions = new Transactions(holdings, owners, keys, spellings, mutations, outbox, links);
         this.payments = new Payments(holdings, accounts, keys, paid, outbox, transactions);
         this.departures = new Departures(holdings, links, () -> new Export(holdings, storage, owners, published));
         this.imports = new Imports(holdings, table, new Unloading(storage, accounts, paid, keys, owners));
@@ -176,6 +180,7 @@ final class Shard {
                 }
                 case SHIPMENT -> {
                     testimony.changing();
+                    spellings.searchAgain();
                     response.setShipmentReceipt(imports.take(request.getShipment(), appliedTimeMillis()));
                 }
                 default -> throw new InvalidRequest("not a write");
@@ -229,6 +234,17 @@ final class Shard {
                 request.hasTransfer() ? Transfers.asTransaction(request.getTransfer()) : request.getTransaction();
         checks.checkLocal(transaction.getOwner());
         return transactions.replay(transaction);
+    }
+
+    /** The search waits for the log, which may have keys that the table lacks. */
+    void maintain() {
+        if (appliedIndex() > openedAt) {
+            spellings.search();
+        }
+    }
+
+    OldSpellings spellings() {
+        return spellings;
     }
 
     Agreement agreement() {

@@ -160,6 +160,13 @@ final class StorageKeys {
                         .array());
     }
 
+    /** The key of the head of the owner that has this key. */
+    static byte[] ownerOf(byte[] key) {
+        byte[] owner = Arrays.copyOf(key, KIND_AT + 2 + Byte.toUnsignedInt(key[KIND_AT + 1]));
+        owner[KIND_AT] = HEAD;
+        return owner;
+    }
+
     static byte[] row(byte[] owner, String name) {
         return row(owner, name.getBytes(UTF_8));
     }

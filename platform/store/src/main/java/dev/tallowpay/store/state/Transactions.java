@@ -1,10 +1,14 @@
 package dev.tallowpay.store.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
+import dev.tallowpay.store.api.OnceKey;
 import dev.tallowpay.store.api.Send;
 import dev.tallowpay.store.api.Transaction;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides transactions: replay a settled key, or take the first branch that holds. */
@@ -21,16 +25,25 @@ final class Transactions {
     private final Holdings shard;
     private final Owners owners;
     private final OnceKeys keys;
+    private final OldSpellings spellings;
     private final Mutations mutations;
     private final Outbox outbox;
     private final Links links;
     private int foundBytes;
 
-    Transactions(Holdings shard, Owners owners, OnceKeys keys, Mutations mutations, Outbox outbox, Links links) {
+    Transactions(
+            Holdings shard,
+            Owners owners,
+            OnceKeys keys,
+            OldSpellings spellings,
+            Mutations mutations,
+            Outbox outbox,
+            Links links) {
         this.links = links;
         this.shard = shard;
         this.owners = owners;
         this.keys = keys;
+        this.spellings = spellings;
         this.mutations = mutations;
         this.outbox = outbox;
     }
@@ -66,16 +79,37 @@ final class Transactions {
 
     /** With {@code inDoubt}, a key that is not settled here may have been in a history that is lost. */
     Decision lookUp(KeyRef key, boolean inDoubt) {
-        Decision found = keys.lookUp(owners.forReading(key.getOwner()), key.getKey());
+        Owner owner = owners.forReading(key.getOwner());
+        Decision found = keys.lookUp(owner, key.getKey());
+        if (found.getState() == Decision.State.OPEN) {
+            found = spellings.of(owner, key.getKey()).stream()
+                    .findFirst()
+                    .map(spelling -> keys.lookUp(owner, spelling))
+                    .orElse(found);
+        }
         return inDoubt && found.getState() == Decision.State.OPEN ? HISTORY_LOST : found;
     }
 
     /** Answers a transaction only if its key is settled, and changes nothing. */
     Decision replay(Transaction transaction) {
-        Decision replay = transaction.hasOnce()
-                ? keys.replay(owners.forReading(transaction.getOwner()), transaction.getOnce())
-                : null;
-        return replay == null ? HISTORY_LOST : replay;
+        if (!transaction.hasOnce()) {
+            return HISTORY_LOST;
+        }
+        Owner owner = owners.forReading(transaction.getOwner());
+        Decision replay = keys.replay(owner, transaction.getOnce());
+        return replay == null ? replayOfOldSpelling(owner, transaction.getOnce()) : replay;
+    }
+
+    /** Of several, the one that was given this request. */
+    private Decision replayOfOldSpelling(Owner owner, OnceKey once) {
+        return spellings.of(owner, once.getKey()).stream()
+                .map(key -> requireNonNull(
+                                keys.replay(owner, once.toBuilder().setKey(key).build()))
+                        .toBuilder()
+                        .setKey(key)
+                        .build())
+                .min(Comparator.comparing(replay -> replay.getState() == Decision.State.MISMATCH))
+                .orElse(HISTORY_LOST);
     }
 
     /** Why nothing can be sent to a shard now; null if it can. */

@@ -1,0 +1,94 @@
+package dev.tallowpay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.rpc.Tier;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Release 0.3.0 wrote the sample, and was killed before it had flushed the last key. It took a checkout of 100 under each
+ * of {@link #PAID} and under "other x", and declined one that expected 99 under "declined ".
+ */
+class PaddedKeysTest {
+    private static final String ANN = "shopper:ann";
+    private static final List<String> PAID = List.of("after ", "  before", "  both   ", "in-the-log ");
+
+    @Test
+    void aKeyThatWasStoredWithSpacesIsFoundWithoutThem(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = upOnSample(dir, "format-1-padded.zip")) {
+            assertFoundBare(cluster);
+            cluster.control().down();
+            cluster.control().up();
+            awaitSearch(cluster, "found");
+            assertFoundBare(cluster);
+
+            assertThat(checkout(cluster, "other", 100).replayed()).isFalse();
+            cluster.write(ANN, "POST /v1/keys/%22new%20%22/close", "", "");
+            assertThat(checkout(cluster, "new", 100).status())
+                    .as("a key that was quoted since is another key")
+                    .isEqualTo(201);
+        }
+    }
+
+    @Test
+    void oldDataWithoutSuchKeysStopsLookingForThem(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = upOnSample(dir, "format-1.zip")) {
+            awaitSearch(cluster, "");
+
+            assertThat(cluster.write(ANN, "POST /v1/keys/unused/close", "", "").status())
+                    .isEqualTo(200);
+        }
+    }
+
+    private static void assertFoundBare(TestCluster cluster) {
+        for (String padded : PAID) {
+            String bare = padded.strip();
+            JsonNode receipt = checkout(cluster, '"' + padded + '"', 100).body();
+            for (String question : List.of("GET /v1/keys/" + bare, "POST /v1/keys/" + bare + "/close")) {
+                JsonNode state = cluster.write(ANN, question, "", "").body();
+                assertThat(state.path("state").asText()).as(question).isEqualTo("applied");
+                assertThat(state.path("request_id")).isEqualTo(receipt.required("request_id"));
+            }
+            TestCluster.Answer replay = checkout(cluster, bare, 100);
+            assertThat(replay.replayed()).isTrue();
+            assertThat(replay.body()).isEqualTo(receipt);
+            assertThat(checkout(cluster, bare, 101).status()).isEqualTo(422);
+        }
+        assertThat(checkout(cluster, "declined", 99).replayed()).isTrue();
+        assertThat(cluster.balance(ANN)).isEqualTo(100_000_000 - 500);
+    }
+
+    private static void awaitSearch(TestCluster cluster, String result) {
+        Cluster control = cluster.control();
+        Eventually.until(
+                "the search to end",
+                () -> control.status(control.slots(Tier.STORE)).stream()
+                        .allMatch(node -> node.facts().has("groups")
+                                && node.facts().path("padded_keys").asText().equals(result)));
+    }
+
+    private static TestCluster.Answer checkout(TestCluster cluster, String key, int total) {
+        return cluster.write(ANN, "POST /v1/checkouts", key, """
+                {"merchant": "m1", "items": [{"sku": "a", "quantity": 1}], "expected_total": %d}""".formatted(total));
+    }
+
+    private static TestCluster upOnSample(Path dir, String name) throws IOException {
+        Cluster control = Cluster.init(dir, Topology.load("tiny"));
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", name))) {
+            for (Slot store : control.slots(Tier.STORE)) {
+                FormatSample.copyFiles(zip.getPath(store.name()), control.dataDir(store));
+            }
+        }
+        return TestCluster.up(control);
+    }
+}

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
 /**
@@ -68,21 +69,38 @@ public final class Conformity {
         }
     }
 
-    /** The fingerprints of those that any accepts; none if no gateway answers. */
-    public Set<String> tokenKeysOfGateways() {
+    /**
+     * What the gateways that answer make of the folder's token keys.
+     *
+     * @param accepted the fingerprints of the keys that any of them accepts
+     * @param fit false if some answer, and the folder's keys could serve beside none
+     */
+    public record GatewayKeys(Set<String> accepted, boolean fit) {}
+
+    public GatewayKeys tokenKeysOfGateways() {
         Consoles consoles = new Consoles(cluster);
         List<Slot> gateways =
                 witnesses().stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
-        return Consoles.each(gateways, gateway -> {
+        List<JsonNode> answers = Consoles.each(gateways, gateway -> {
                     try {
-                        return tokenKeysIn(consoles.ask(gateway, PATIENCE, "membership"));
+                        return Stream.of(consoles.ask(gateway, PATIENCE, "membership"));
                     } catch (IOException silent) {
-                        return List.<String>of();
+                        return Stream.<JsonNode>empty();
                     }
                 })
                 .stream()
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
+                .flatMap(answer -> answer)
+                .toList();
+        return new GatewayKeys(
+                answers.stream().flatMap(answer -> tokenKeysIn(answer).stream()).collect(Collectors.toSet()),
+                answers.isEmpty() || answers.stream().anyMatch(this::tokenKeysFit));
+    }
+
+    private boolean tokenKeysFit(JsonNode membership) {
+        return tokenKeys()
+                .fit(
+                        tokenKeysIn(membership),
+                        membership.path(TOKEN_KEY + ".previous").asText());
     }
 
     private static List<String> tokenKeysIn(JsonNode membership) {
@@ -138,11 +156,7 @@ public final class Conformity {
                 && (witness.tier() == Tier.GATEWAY
                         || !theirs.path(TOKEN_KEY + ".in_doubt").asBoolean())
                 && !tokenKeyInDoubt()) {
-            boolean accepted = tokenKeys()
-                    .fit(
-                            tokenKeysIn(theirs),
-                            theirs.path(TOKEN_KEY + ".previous").asText());
-            findings.add(new Finding(witness, TOKEN_KEY, accepted ? "" : "another " + TOKEN_KEY));
+            findings.add(new Finding(witness, TOKEN_KEY, tokenKeysFit(theirs) ? "" : "another " + TOKEN_KEY));
         }
         terms().forEach((name, ours) -> {
             String value = theirs.path("terms").path(name).asText();

@@ -96,8 +96,15 @@ public final class Rotation {
         }
         if (!Files.exists(files.next())) {
             folder.write(files.next(), Secrets.random());
+        } else if (!files.hasNext()) {
+            throw new InputException(files.next() + " is empty; copy it here again");
         }
         Privacy.enforce(folder);
+        try {
+            files.sync();
+        } catch (IOException e) {
+            throw new ClusterException("cannot sync " + files.next(), e);
+        }
         return folder.read(files.next());
     }
 

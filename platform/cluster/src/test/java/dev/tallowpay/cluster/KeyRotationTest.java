@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +81,34 @@ class KeyRotationTest {
 
         assertThatThrownBy(rotation::rotate).hasMessageContaining("[store-0, store-1, store-2] have not confirmed");
 
+        assertThat(dir.resolve("token.key")).hasContent(first);
+    }
+
+    @Test
+    void aKeyThatWasCopiedHereIsSyncedBeforeItReplacesTheOldOne() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        choose(SECOND);
+        Path events = dir.resolve("syncs.jfr");
+        try (Recording syncs = new Recording()) {
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+            rotation.rotate();
+            syncs.dump(events);
+        }
+
+        assertThat(RecordingFile.readAllEvents(events))
+                .extracting(event -> event.getString("path"))
+                .contains(dir.resolve("token.key.next").toString());
+    }
+
+    @Test
+    void aNextKeyThatAPowerCutHasEmptiedStopsOnlyTheRotation() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        String first = Files.readString(dir.resolve("token.key"));
+        choose("");
+
+        assertThat(accepted()).containsExactly(first);
+        assertThatThrownBy(rotation::rotate).hasMessageContaining("token.key.next is empty");
         assertThat(dir.resolve("token.key")).hasContent(first);
     }
 

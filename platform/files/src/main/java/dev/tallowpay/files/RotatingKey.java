@@ -31,7 +31,9 @@ public record RotatingKey(Path current) {
         List<byte[]> keys = new ArrayList<>();
         for (Path file : List.of(next(), current, previous())) {
             // Every node looks each second, and an exception is dear.
-            if (!file.equals(current) && !file.toFile().exists()) {
+            if (file.equals(next())
+                    ? !hasNext()
+                    : !file.equals(current) && !file.toFile().exists()) {
                 continue;
             }
             try {
@@ -46,6 +48,23 @@ public record RotatingKey(Path current) {
             }
         }
         return List.copyOf(keys);
+    }
+
+    /** An empty file is a copy that has not been written yet, or that a power cut has taken. No node has accepted it. */
+    public boolean hasNext() {
+        return next().toFile().length() > 0;
+    }
+
+    /** The files may have been copied here a moment ago, and a key that others rely on must outlast a power cut. */
+    public void sync() throws IOException {
+        for (Path file : List.of(next(), current, previous())) {
+            try {
+                Folders.sync(file);
+            } catch (NoSuchFileException absent) {
+                // Or it has moved on, to a name that comes later.
+            }
+        }
+        Folders.sync(current.resolveSibling("."));
     }
 
     /** The key that a rotation has replaced, until it is retired. One that is cut short leaves a copy of the current key. */

@@ -28,6 +28,9 @@ final class KeyWatch implements Supplier<List<byte[]>> {
         this.files = files;
         this.keys = files.accepted();
         this.prints = KeyPrints.of(files, keys);
+        if (keys.size() > 1) {
+            files.sync();
+        }
     }
 
     /** The same list until the keys change. */
@@ -56,6 +59,9 @@ final class KeyWatch implements Supplier<List<byte[]>> {
             boolean same = kept == found.size() && kept == keys.size();
             // Several keys may change their parts and stay the same set.
             KeyPrints next = same && kept == 1 ? prints : KeyPrints.of(files, found);
+            if (kept < found.size()) {
+                files.sync();
+            }
             if (!same) {
                 changed.accept(found);
                 keys = found;

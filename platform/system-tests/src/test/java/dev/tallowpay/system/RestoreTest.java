@@ -134,7 +134,10 @@ class RestoreTest extends CommandTest {
         try (TestCluster cluster = TestCluster.up(d, "tiny")) {
             // Running nodes keep their key.
             Files.writeString(d.resolve("token.key"), retired);
-            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+            Shell.Result backup = tallowpay("backup", "--dir", cluster.control().dir(), "--out", b);
+
+            assertThat(backup.err()).contains("lacks the token key that the gateways use");
+            assertThat(backup.exitCode()).isEqualTo(1);
         }
         asUser("bob", "restore", "--from", b, "--dir", dir.resolve("new"));
 
@@ -200,6 +203,14 @@ class RestoreTest extends CommandTest {
 
             assertThat(backup.err()).contains("store group 0 has older data");
             assertThat(backup.exitCode()).isEqualTo(1);
+
+            for (int i = 0; i < 100; i++) {
+                cluster.write("shopper:bob", "POST /v1/keys/k" + i + "/close", "", "");
+            }
+            Shell.Result later = tallowpay("backup", "--dir", d, "--out", b);
+
+            assertThat(later.err()).contains("store group 0 has gone another way");
+            assertThat(later.exitCode()).isEqualTo(1);
         }
     }
 

@@ -9,10 +9,12 @@ import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.cut.PinnedFile;
+import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -68,9 +71,16 @@ public final class Backup {
                         blueprint,
                         Shards.each(cut.shards(), backup::copy),
                         new Contents.Places(cluster.id(), cluster.dir().toString(), place.toString()));
+                backup.requireSameHistory(contents.shards(), last, out);
                 // A key may have been retired during the copy.
-                KeyNews.enclose(cluster, place);
+                boolean keysFit = KeyNews.enclose(cluster, place);
                 folder.commit(contents.with(TokenKeyFiles.of(cluster)));
+                if (!keysFit) {
+                    throw new ClusterException(
+                            ("%s has all the data, but this host lacks the token key that the gateways use, so a restore would"
+                                            + " refuse their tokens. Copy the token.key files of a gateway's host to %s, or run 'backup' there")
+                                    .formatted(out, cluster.dir()));
+                }
                 return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());
             });
         }
@@ -93,6 +103,32 @@ public final class Backup {
                                 .formatted(shard, out));
             }
         }
+    }
+
+    /** It stays so when the group's log has grown past the backup's again. */
+    private void requireSameHistory(List<Contents.Shard> now, List<Contents.Shard> last, Path out) throws IOException {
+        for (int shard = 0; shard < Math.min(now.size(), last.size()); shard++) {
+            Optional<Path> later = lineage(now.get(shard));
+            Optional<Path> earlier = lineage(last.get(shard));
+            if (later.isPresent()
+                    && earlier.isPresent()
+                    && LineageFile.partsFrom(
+                            later.get(), earlier.get(), last.get(shard).index())) {
+                throw new ClusterException(
+                        "store group %d has gone another way than in %s, so it has lost history. Restore that backup, or give a new folder"
+                                .formatted(shard, out));
+            }
+        }
+    }
+
+    private Optional<Path> lineage(Contents.Shard shard) throws IOException {
+        for (Contents.Item item : shard.files()) {
+            Path file = blobs.dir().resolve(item.blob());
+            if (item.name().equals(LineageFile.NAME) && Files.exists(file) && blobs.intact(item.blob())) {
+                return Optional.of(file);
+            }
+        }
+        return Optional.empty();
     }
 
     private Contents.Shard copy(int shard) throws IOException {

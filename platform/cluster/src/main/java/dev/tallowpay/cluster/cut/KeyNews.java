@@ -49,12 +49,13 @@ public final class KeyNews {
         return failures;
     }
 
-    /** For a backup. This host may have missed a rotation, so a key that the gateways do not accept counts as retired. */
-    static void enclose(Cluster cluster, Path backup) throws IOException {
+    /** For a backup. This host may have missed a rotation, so a key that the gateways do not accept counts as retired. Returns whether its keys are the gateways'. */
+    static boolean enclose(Cluster cluster, Path backup) throws IOException {
         KeyNote note = current(cluster);
         own(cluster).post(note.withoutKeys());
         Set<String> retired = new TreeSet<>(note.retired());
-        Set<String> accepted = new Conformity(cluster).tokenKeysOfGateways();
+        Conformity.GatewayKeys gateways = new Conformity(cluster).tokenKeysOfGateways();
+        Set<String> accepted = gateways.accepted();
         if (!accepted.isEmpty()) {
             note.knownKeys().orElseThrow().broughtIntoUse().stream()
                     .filter(key -> !accepted.contains(key))
@@ -64,6 +65,7 @@ public final class KeyNews {
                 note.cluster(), note.folder(), note.at(), note.held(), retired, note.keys(), note.sources());
         NoteBoard.in(backup, cluster.id()).post(checked);
         tellUser(cluster.id(), checked);
+        return gateways.fit();
     }
 
     /** For a restored folder. Nobody else hears of it before it rotates, so that a trial leaves no trace. */

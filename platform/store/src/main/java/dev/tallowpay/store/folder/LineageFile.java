@@ -1,6 +1,7 @@
 package dev.tallowpay.store.folder;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.Forks;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.wire.Lineage;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import java.util.zip.CRC32C;
 
 /** The file in which a state says which history it holds: a CRC-32C, and then a {@link Lineage}. */
 public final class LineageFile {
-    private static final String NAME = "lineage";
+    public static final String NAME = "lineage";
 
     private LineageFile() {}
 
@@ -26,21 +27,26 @@ public final class LineageFile {
         write(checkpoint, Openings.through(read(checkpoint), index));
     }
 
+    /** Of two such files, wherever they are: whether the later history leaves the earlier before that one's last entry. */
+    public static boolean partsFrom(Path later, Path earlier, long lastIndex) throws IOException {
+        return Forks.partsFrom(Openings.beforeAnyFork(parse(later)), parse(earlier), lastIndex);
+    }
+
     static boolean isIn(Path state) {
         return !Files.notExists(state.resolve(NAME));
     }
 
     /** The state of an earlier release has none. */
     static Lineage read(Path state) throws IOException {
-        Path file = state.resolve(NAME);
-        if (!isIn(state)) {
-            return Lineage.getDefaultInstance();
-        }
+        return isIn(state) ? Openings.beforeAnyFork(parse(state.resolve(NAME))) : Lineage.getDefaultInstance();
+    }
+
+    private static Lineage parse(Path file) throws IOException {
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
         if (bytes.remaining() < Integer.BYTES || bytes.getInt() != crc(bytes)) {
             throw new DamagedFolderException(file + " fails its checksum");
         }
-        return Openings.beforeAnyFork(Lineage.parseFrom(bytes));
+        return Lineage.parseFrom(bytes);
     }
 
     private static int crc(ByteBuffer bytes) {

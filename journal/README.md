@@ -249,6 +249,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open: every host set up again from the first hand-out founds the cluster again](record-K4-early-copies-on-every-host.md)
 - [Two hosts with different token keys both ran under `run`](record-K4-two-token-keys-run.md)
 - [A restore brought a retired token key back](record-K5-restore-revives-retired-key.md)
+- [A backup from a host that had missed a rotation held only the retired key](runbook-backup-on-spare-host-has-retired-key.md)
+- [`backup` replaced the only copy of lost writes, once the log had grown past it](runbook-backup-replaces-newer-history.md)
+- [A power cut after a rotation left an empty key](runbook-power-cut-empties-rotated-key.md)
 - [A restore on a host without replicas left a folder that began empty](runbook-restore-of-nothing-begins-empty.md)
 - [A restore preferred the retired key of a folder that had gone back](runbook-restore-prefers-older-keys.md)
 - [A replay was refused while its merchant's shard was down](record-K6-replay-refused.md)

@@ -38,7 +38,14 @@ final class OnceKeys {
     /** No key is due before this. It only saves reading the feed, so replicas need not agree on it. */
     private long nextDueMillis;
 
-    OnceKeys(Storage storage, Holdings holdings, ShardFeeds feeds, Owners owners, PaidKeys paid, OldSpellings spellings, StateMetrics metrics) {
+    OnceKeys(
+            Storage storage,
+            Holdings holdings,
+            ShardFeeds feeds,
+            Owners owners,
+            PaidKeys paid,
+            OldSpellings spellings,
+            StateMetrics metrics) {
         this.owners = owners;
         this.paid = paid;
         this.spellings = spellings;

@@ -212,6 +212,17 @@ public final class Reception {
         return !traffic.spareIsPromised() && traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
+    /**
+     * Whether a call that is due, and that the spare cannot pay for, may go on in light traffic. If so, it is counted. Ask only
+     * while its path answers, because there is one such advance for every 1,000 first attempts.
+     */
+    public boolean releasesAhead(TrafficClass traffic) {
+        return traffic.light()
+                && hold.hasRoom()
+                && traffic.pacer().advances(traffic.share())
+                && hold.admits(Rank.BOOKED);
+    }
+
     /** If so, the spare that they earn is spent at the other servers, and none is left for this one. */
     public boolean callersMoved() {
         return hold.callersMoved();

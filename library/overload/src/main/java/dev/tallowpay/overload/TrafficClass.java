@@ -22,6 +22,9 @@ public final class TrafficClass {
     /** With fewer first attempts a second, the overdrafts of many servers add up to more than the bound has room for. */
     private static final double SPARSE_RATE = 100;
 
+    /** With fewer first attempts a second at the whole edge, one window of the bound outlasts the 15 s of a recovery. */
+    private static final double LIGHT_EDGE_RATE = Pacer.LEAST_WINDOW / 15;
+
     /** In answers, so that a stall does not make it forget. */
     private static final double COPY_MEMORY = 1024;
 
@@ -133,6 +136,11 @@ public final class TrafficClass {
     /** Whether the traffic is so thinly spread that only the books keep the bound, and not the pacers. */
     boolean sparse() {
         return servers > 1 && usualPerSecond() < SPARSE_RATE;
+    }
+
+    /** Whether the spare comes so slowly that callers cannot wait for a window's worth. One batch does not change that. */
+    boolean light() {
+        return servers * Math.min(usualPerSecond(), firstAttempts.perSecond(clock.nanos())) < LIGHT_EDGE_RATE;
     }
 
     /** Whether first attempts have stopped, and with them the pacer's income. */

@@ -58,6 +58,9 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     /** How long the queue may be while the path is open. */
     private double room;
 
+    /** How long the path's last closure kept the oldest waiting. */
+    private long closureNanos;
+
     public WaitQueue(Clock clock, ByteAllowance memory) {
         this.clock = clock;
         this.memory = memory;
@@ -106,6 +109,7 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     }
 
     public void pathOpen() {
+        closureNanos = closed ? oldestNanos() : closureNanos;
         closed = false;
     }
 
@@ -154,6 +158,11 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     public boolean urgent() {
         T oldest = waiting.peekFirst();
         return !closed && oldest != null && oldest.deadline().remainingNanos(clock.nanos()) < SLACK_NANOS;
+    }
+
+    /** Whether the oldest has waited longer than the closure explains, because too few newcomers take its place. */
+    public boolean stuck() {
+        return !closed && oldestNanos() > closureNanos + SLACK_NANOS;
     }
 
     public int size() {

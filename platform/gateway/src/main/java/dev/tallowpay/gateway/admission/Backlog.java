@@ -21,6 +21,9 @@ final class Backlog {
         /** Whether one more may be sent that no first attempt has paid for. If so, it is counted. */
         boolean hasSpare();
 
+        /** Whether one more may be sent before its spare is earned. If so, it is counted. */
+        boolean hasAdvance(int shard);
+
         /** Whether first attempts have stopped, so that nothing will pay for those who wait. */
         boolean deserted();
 
@@ -197,10 +200,21 @@ final class Backlog {
         }
         // With no traffic left to amplify, only the concurrency limit holds them back.
         release(() -> desertedTicks > DESERTED_TICKS || outlet.hasSpare());
+        for (int shard = 0; shard < queues.length; shard++) {
+            releaseStuck(shard);
+        }
         size = all.stream().mapToInt(WaitQueue::size).sum();
         oldestNanos = all.stream().mapToLong(WaitQueue::oldestNanos).max().orElse(0);
         if (size > 0) {
             keepTicking();
+        }
+    }
+
+    private void releaseStuck(int shard) {
+        WaitQueue<Job> queue = queues[shard];
+        boolean moving = true;
+        while (moving && queue != null && queue.stuck() && outlet.hasAdvance(shard)) {
+            moving = release(queue, true);
         }
     }
 

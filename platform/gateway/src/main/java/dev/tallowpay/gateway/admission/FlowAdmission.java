@@ -17,6 +17,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,10 @@ final class FlowAdmission implements Backlog.Outlet {
     private final TrafficClass traffic;
     private final EdgeMetrics metrics;
     private final Backlog backlog;
+
+    /** The shards that answered the last call to end there. */
+    private final BitSet answering = new BitSet();
+
     private int inFlight;
 
     FlowAdmission(
@@ -115,6 +120,11 @@ final class FlowAdmission implements Backlog.Outlet {
 
     private void sendOrRefuse(Job job, boolean mayWait) {
         Reception.Entry entry = reception.admit(job.head(), job.visit(), traffic, inFlight);
+        if (entry == Reception.Entry.REFUSED
+                && job.visit() == Visit.BOOKED
+                && hasAdvance(job.head().shard())) {
+            entry = Reception.Entry.AS_PROBE;
+        }
         if (entry == Reception.Entry.REFUSED) {
             refuse(job, Cause.RETRY_BUDGET);
             return;
@@ -152,6 +162,11 @@ final class FlowAdmission implements Backlog.Outlet {
     @Override
     public boolean hasSpare() {
         return reception.releasesSpare(traffic);
+    }
+
+    @Override
+    public boolean hasAdvance(int shard) {
+        return answering.get(shard) && reception.releasesAhead(traffic);
     }
 
     @Override
@@ -204,12 +219,18 @@ final class FlowAdmission implements Backlog.Outlet {
         void send() {
             observer.started(WorkObserver.Work.HANDLER, context, sentAt);
             inFlight++;
+            traffic.pacer().sent();
             pricing.call(new Call(context, job.head().shard(), job.body()), this);
         }
 
         @Override
         public void accept(Reply reply) {
             inFlight--;
+            if (reply instanceof Reply.Refused && !context.feedback().wasSentOn()) {
+                traffic.pacer().keptBack();
+            } else {
+                answering.set(job.head().shard(), reply instanceof Reply.Answer);
+            }
             traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
             if (reply instanceof Reply.Answer) {
                 traffic.pacer().landed(readyAt, sentAt, context.feedback().landedBy(clock.nanos()));

@@ -28,6 +28,7 @@ public final class Reception {
     private final Clock clock;
     private final RefusedKeys refused;
     private final Doubts doubts;
+    private final EarlyCalls early;
     private final TicketOffice tickets;
     private final SurgeHold hold;
     private final Witnesses witnesses = new Witnesses();
@@ -43,6 +44,7 @@ public final class Reception {
         this.clock = clock;
         this.refused = refused;
         this.doubts = new Doubts(refused);
+        this.early = new EarlyCalls(clock, refused);
         this.tickets = tickets;
         this.hold = hold;
         this.servers = servers;
@@ -196,7 +198,11 @@ public final class Reception {
             traffic.fund(hold.fundingPart(), waited, inFlight);
             return !stale(attempt) || hold.admits(rank(attempt)) ? Entry.ADMITTED : Entry.REFUSED;
         }
-        if (visit == Visit.BOOKED
+        boolean outsideBooks = visit == Visit.BOOKED && early.takeFreeReturn(attempt.intention());
+        if (outsideBooks && !early.failing() && hold.admits(Rank.BOOKED)) {
+            return Entry.AS_PROBE;
+        }
+        if ((visit == Visit.BOOKED && !outsideBooks)
                 ? traffic.pacer().releasesBooked() && hold.admits(Rank.BOOKED)
                 : releasesSpare(traffic)) {
             return Entry.ADMITTED;
@@ -223,6 +229,11 @@ public final class Reception {
                 && hold.admits(Rank.BOOKED);
     }
 
+    /** The same, for a request that is stuck in a queue. It does not wait for the end of the books. */
+    public boolean releasesStuck(TrafficClass traffic) {
+        return releasesAhead(traffic) || (traffic.releasesBesideBooks() && hold.admits(Rank.RETRY));
+    }
+
     /** If so, the spare that they earn is spent at the other servers, and none is left for this one. */
     public boolean callersMoved() {
         return hold.callersMoved();
@@ -231,6 +242,7 @@ public final class Reception {
     public void answered(Arrival attempt, Visit visit, TrafficClass traffic) {
         if (visit != Visit.FIRST) {
             refused.remove(attempt.intention());
+            early.retryAnswered(attempt.intention());
         }
         if (unmarkedRead(attempt)) {
             refused.noteAnswer(attempt.intention());
@@ -296,6 +308,15 @@ public final class Reception {
                 : unbooked(
                         intention,
                         doubts.urgent(attempt) ? 0 : traffic.account(attempt).backlogNanos());
+    }
+
+    /** For a write that came before something which it needs, and which takes under a second when all is well. */
+    public Hint seeOffEarly(Arrival write, Visit visit, TrafficClass traffic) {
+        if (!early.tooEarly(write.intention(), visit)) {
+            return seeOff(write, visit, traffic);
+        }
+        refused.add(write.intention(), OptionalLong.of(EarlyCalls.WAIT_NANOS), bringsTickets(write));
+        return booked(write.intention(), EarlyCalls.WAIT_NANOS);
     }
 
     private long patienceLeft(Arrival attempt) {

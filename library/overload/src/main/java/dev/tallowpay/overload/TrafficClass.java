@@ -25,6 +25,12 @@ public final class TrafficClass {
     /** With fewer first attempts a second at the whole edge, one window of the bound outlasts the 15 s of a recovery. */
     private static final double LIGHT_EDGE_RATE = Pacer.LEAST_WINDOW / 15;
 
+    /** For each first attempt. It fits between a full book and the bound, however many servers there are. */
+    private static final double SHARE_BESIDE_BOOKS = 0.02;
+
+    /** That share is earned only for this long after it was last asked for, so none is saved up. */
+    private static final long ASKING_NANOS = Duration.ofMillis(100).toNanos();
+
     /** In answers, so that a stall does not make it forget. */
     private static final double COPY_MEMORY = 1024;
 
@@ -41,6 +47,8 @@ public final class TrafficClass {
     private Pacer pacer;
     private volatile double share;
     private double copyShare;
+    private double besideBooks;
+    private long askedBesideBooksAt;
 
     /**
      * @param shards how many paths its calls take that can fail apart
@@ -54,6 +62,7 @@ public final class TrafficClass {
         this.share = ownShare;
         this.pacer = new Pacer(clock, servers);
         this.firstAttempts = new RateMeter(clock.nanos());
+        this.askedBesideBooksAt = clock.nanos() - ASKING_NANOS;
         this.polls = new Polls(clock.nanos());
         this.stating = new ReturnAccount(clock, shards);
         this.others = new ReturnAccount(clock, shards);
@@ -88,6 +97,8 @@ public final class TrafficClass {
     void fund(double part, long waitedNanos, int inFlight) {
         firstAttempts.record(clock.nanos());
         pacer.earn(part * shareLeftByCopies(), waitedNanos, inFlight);
+        boolean asked = clock.nanos() - askedBesideBooksAt < ASKING_NANOS;
+        besideBooks = asked ? Math.min(1, besideBooks + part * SHARE_BESIDE_BOOKS) : 0;
     }
 
     OptionalLong book(Arrival attempt, Visit visit, double part, long patienceNanos) {
@@ -131,6 +142,16 @@ public final class TrafficClass {
      */
     boolean spareIsPromised() {
         return bookedAheadNanos() > 0 && sparse();
+    }
+
+    /** Gives a little of the spare to those who keep asking, even if it {@linkplain #spareIsPromised is promised}. */
+    boolean releasesBesideBooks() {
+        askedBesideBooksAt = clock.nanos();
+        if (besideBooks < 1 || !pacer.releasesSpare()) {
+            return false;
+        }
+        besideBooks = 0;
+        return true;
     }
 
     /** Whether the traffic is so thinly spread that only the books keep the bound, and not the pacers. */

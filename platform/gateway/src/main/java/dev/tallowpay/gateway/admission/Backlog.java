@@ -21,8 +21,8 @@ final class Backlog {
         /** Whether one more may be sent that no first attempt has paid for. If so, it is counted. */
         boolean hasSpare();
 
-        /** Whether one more may be sent before its spare is earned. If so, it is counted. */
-        boolean hasAdvance(int shard);
+        /** Whether one more may be sent from a queue that is {@linkplain WaitQueue#stuck stuck}. If so, it is counted. */
+        boolean hasRoomForStuck(int shard);
 
         /** Whether first attempts have stopped, so that nothing will pay for those who wait. */
         boolean deserted();
@@ -213,7 +213,7 @@ final class Backlog {
     private void releaseStuck(int shard) {
         WaitQueue<Job> queue = queues[shard];
         boolean moving = true;
-        while (moving && queue != null && queue.stuck() && outlet.hasAdvance(shard)) {
+        while (moving && queue != null && queue.stuck() && outlet.hasRoomForStuck(shard)) {
             moving = release(queue, true);
         }
     }

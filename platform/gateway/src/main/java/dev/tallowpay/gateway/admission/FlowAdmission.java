@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.gateway.admission.Responses.Postponement;
 import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Clock;
@@ -122,7 +123,8 @@ final class FlowAdmission implements Backlog.Outlet {
         Reception.Entry entry = reception.admit(job.head(), job.visit(), traffic, inFlight);
         if (entry == Reception.Entry.REFUSED
                 && job.visit() == Visit.BOOKED
-                && hasAdvance(job.head().shard())) {
+                && answering.get(job.head().shard())
+                && reception.releasesAhead(traffic)) {
             entry = Reception.Entry.AS_PROBE;
         }
         if (entry == Reception.Entry.REFUSED) {
@@ -165,8 +167,8 @@ final class FlowAdmission implements Backlog.Outlet {
     }
 
     @Override
-    public boolean hasAdvance(int shard) {
-        return answering.get(shard) && reception.releasesAhead(traffic);
+    public boolean hasRoomForStuck(int shard) {
+        return answering.get(shard) && reception.releasesStuck(traffic);
     }
 
     @Override
@@ -272,7 +274,10 @@ final class FlowAdmission implements Backlog.Outlet {
             traffic.observeAnswer(Responses.replayed(answer));
         }
         backlog.pathOpen(job.head().shard());
-        if (Responses.postponed(answer)) {
+        Postponement postponed = Responses.postponement(answer);
+        if (postponed == Postponement.TOO_EARLY) {
+            job.done().accept(new Verdict(answer, reception.seeOffEarly(job.head(), job.visit(), traffic)));
+        } else if (postponed == Postponement.IN_A_FAULT) {
             job.done().accept(new Verdict(answer, reception.seeOff(job.head(), job.visit(), traffic)));
         } else {
             reception.answered(job.head(), job.visit(), traffic);

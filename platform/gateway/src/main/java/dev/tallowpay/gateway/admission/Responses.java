@@ -12,6 +12,14 @@ final class Responses {
     private static final byte[] REPLAYED =
             Response.newBuilder().setReplayed(true).build().toByteArray();
 
+    /** Whether the caller is told to send the request again later, and why. */
+    enum Postponement {
+        NONE,
+        /** It came before a credit that may just be on its way. */
+        TOO_EARLY,
+        IN_A_FAULT
+    }
+
     private Responses() {}
 
     /** Protobuf writes fields in the order of their numbers, and this is the first. */
@@ -20,12 +28,14 @@ final class Responses {
                 answer.body(), 0, Math.min(REPLAYED.length, answer.body().length), REPLAYED, 0, REPLAYED.length);
     }
 
-    /** Whether the caller is told to send the request again later, which will then be a retry. */
-    static boolean postponed(Reply.Answer answer) {
+    static Postponement postponement(Reply.Answer answer) {
         Span rejection = FieldReader.spanOf(Span.of(answer.body()), Response.REJECTION_FIELD_NUMBER);
         long reason = FieldReader.integerOf(rejection, Rejection.REASON_FIELD_NUMBER);
-        return reason == Rejection.Reason.ORDER_NOT_SETTLED_VALUE
-                || reason == Rejection.Reason.HISTORY_LOST_VALUE
-                || reason == Rejection.Reason.PRICES_UNAVAILABLE_VALUE;
+        if (reason == Rejection.Reason.ORDER_NOT_SETTLED_VALUE) {
+            return Postponement.TOO_EARLY;
+        }
+        return reason == Rejection.Reason.HISTORY_LOST_VALUE || reason == Rejection.Reason.PRICES_UNAVAILABLE_VALUE
+                ? Postponement.IN_A_FAULT
+                : Postponement.NONE;
     }
 }

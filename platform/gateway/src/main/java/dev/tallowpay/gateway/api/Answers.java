@@ -131,7 +131,7 @@ final class Answers {
                 hinted(
                         refused(Problem.ORDER_NOT_SETTLED, true),
                         Math.max(SETTLEMENT_NANOS, verdict.retryAfterNanos()),
-                        null);
+                        verdict.ticket());
             case HISTORY_LOST -> hinted(refused(Problem.HISTORY_LOST, true), OPERATOR_NANOS, null);
             case PRICES_UNAVAILABLE ->
                 hinted(refused(Problem.UNAVAILABLE, true), verdict.retryAfterNanos(), verdict.ticket());

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +52,16 @@ class LightTrafficTest {
         shop.batch(1000, STALL_S + 2, key -> shop.close(key, true));
 
         assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+    }
+
+    /** The others are refused in the stall, so the books are full for 25 s. */
+    @Test
+    void aFewWaitersDoNotWaitForTheEndOfTheBooks() {
+        var shop = new Cluster(2, 100);
+        shop.batch(6, STALL_S + 2, shop::await);
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(servedAt).hasSize(6).allMatch(at -> at <= STALL_ENDS + 8 * SECOND);
     }
 
     private final class Cluster {

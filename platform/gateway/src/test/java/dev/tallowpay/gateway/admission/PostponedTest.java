@@ -49,6 +49,43 @@ class PostponedTest {
         assertThat(sent.worstOver(organic, PER_SECOND)).isBetween(1.0, 1.2);
     }
 
+    /** The second run has a fault first, in which no credit arrives. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void refundsThatComeBeforeTheirCreditAreServedASecondLater(int faultS) {
+        Reply notYet = Reply.Answer.of(Response.newBuilder()
+                .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.ORDER_NOT_SETTLED))
+                .build());
+        List<Long> waits = new ArrayList<>();
+        for (int i = 0; i < 1200; i++) {
+            long key = (i + 1) * 0x9E3779B97F4A7C15L;
+            long began = i * SECOND / 20;
+            long settled = Math.max(began + SECOND / 2, faultS * SECOND);
+            bench.at(
+                    began,
+                    () -> refund(key, settled, notYet, () -> {
+                        if (began > 30 * SECOND) {
+                            waits.add(bench.nanos() - began);
+                        }
+                    }));
+        }
+        bench.runUntil(62 * SECOND);
+
+        assertThat(waits).hasSize(599).containsOnly(SECOND);
+    }
+
+    private void refund(long key, long settledAt, Reply notYet, Runnable served) {
+        Reply done = new Reply.Answer(new byte[0]);
+        bench.pricing = (_, reply) -> reply.accept(bench.nanos() < settledAt ? notYet : done);
+        bench.checkOut(0, key, 0, 0, null, verdict -> {
+            if (verdict.retryAfterNanos() == 0) {
+                served.run();
+            } else {
+                bench.at(bench.nanos() + verdict.retryAfterNanos(), () -> refund(key, settledAt, notYet, served));
+            }
+        });
+    }
+
     private void sendEachSecondUntilServed(long key) {
         bench.checkOut(0, key, 0, 0, null, verdict -> {
             if (!(verdict.reply() instanceof Reply.Answer answer) || answer.body().length > 0) {

@@ -224,6 +224,7 @@ public final class Reception {
      */
     public boolean releasesAhead(TrafficClass traffic) {
         return traffic.light()
+                && !traffic.deserted()
                 && hold.hasRoom()
                 && traffic.pacer().advances(traffic.share())
                 && hold.admits(Rank.BOOKED);

@@ -40,6 +40,9 @@ final class FlowAdmission implements Backlog.Outlet {
     /** The shards that answered the last call to end there. */
     private final BitSet answering = new BitSet();
 
+    /** The shards whose path has been found closed since their last answer. */
+    private final BitSet closed = new BitSet();
+
     private int inFlight;
 
     FlowAdmission(
@@ -89,8 +92,14 @@ final class FlowAdmission implements Backlog.Outlet {
 
     /** For an attempt whose route has no room. A first attempt earns its spare all the same. */
     void refuseAtRoute(Head head, Visit visit, Cause cause, Consumer<Verdict> done) {
-        boolean paid = reception.admit(head, visit, traffic, inFlight) != Reception.Entry.REFUSED;
+        boolean paid =
+                repeatsClose(head, visit) || reception.admit(head, visit, traffic, inFlight) != Reception.Entry.REFUSED;
         refuse(head, visit, paid ? cause : Cause.RETRY_BUDGET, done);
+    }
+
+    /** A close needs no slot, and asks every second or two for as long as its shard is down. That must not cost other shards their spare. */
+    private static boolean repeatsClose(Head head, Visit visit) {
+        return head.endsDoubt() && visit != Visit.FIRST;
     }
 
     void submit(Job job) {
@@ -120,7 +129,9 @@ final class FlowAdmission implements Backlog.Outlet {
     }
 
     private void sendOrRefuse(Job job, boolean mayWait) {
-        Reception.Entry entry = reception.admit(job.head(), job.visit(), traffic, inFlight);
+        boolean givesWay =
+                repeatsClose(job.head(), job.visit()) && closed.get(job.head().shard());
+        Reception.Entry entry = reception.admit(job.head(), givesWay ? Visit.WALK_IN : job.visit(), traffic, inFlight);
         if (entry == Reception.Entry.REFUSED
                 && job.visit() == Visit.BOOKED
                 && answering.get(job.head().shard())
@@ -250,6 +261,9 @@ final class FlowAdmission implements Backlog.Outlet {
         }
 
         private void refused(Cause cause) {
+            if (Backlog.closes(cause)) {
+                closed.set(job.head().shard());
+            }
             if (origin == Origin.ARRIVAL) {
                 boolean late = CallContext.refuseByFor(job.arrivedAt()).expiredAt(clock.nanos());
                 boolean betterWait =
@@ -273,6 +287,7 @@ final class FlowAdmission implements Backlog.Outlet {
         if (job.visit() == Visit.FIRST) {
             traffic.observeAnswer(Responses.replayed(answer));
         }
+        closed.clear(job.head().shard());
         backlog.pathOpen(job.head().shard());
         Postponement postponed = Responses.postponement(answer);
         if (postponed == Postponement.TOO_EARLY) {

@@ -92,6 +92,7 @@ final class FlowAdmission implements Backlog.Outlet {
 
     /** For an attempt whose route has no room. A first attempt earns its spare all the same. */
     void refuseAtRoute(Head head, Visit visit, Cause cause, Consumer<Verdict> done) {
+        noteRefusal(head.shard(), cause);
         boolean paid =
                 repeatsClose(head, visit) || reception.admit(head, visit, traffic, inFlight) != Reception.Entry.REFUSED;
         refuse(head, visit, paid ? cause : Cause.RETRY_BUDGET, done);
@@ -100,6 +101,12 @@ final class FlowAdmission implements Backlog.Outlet {
     /** A close needs no slot, and asks every second or two for as long as its shard is down. That must not cost other shards their spare. */
     private static boolean repeatsClose(Head head, Visit visit) {
         return head.endsDoubt() && visit != Visit.FIRST;
+    }
+
+    private void noteRefusal(int shard, Cause cause) {
+        if (Backlog.closes(cause)) {
+            closed.set(shard);
+        }
     }
 
     void submit(Job job) {
@@ -261,9 +268,7 @@ final class FlowAdmission implements Backlog.Outlet {
         }
 
         private void refused(Cause cause) {
-            if (Backlog.closes(cause)) {
-                closed.set(job.head().shard());
-            }
+            noteRefusal(job.head().shard(), cause);
             if (origin == Origin.ARRIVAL) {
                 boolean late = CallContext.refuseByFor(job.arrivedAt()).expiredAt(clock.nanos());
                 boolean betterWait =

@@ -259,6 +259,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The books never balanced after `accept-loss`](record-K7-books-after-accept-loss.md)
 - [A close that counted its attempts waited behind the backlog](record-counted-close-waits-in-book.md)
 - [Retried closes passed the retry budget](record-retried-closes-amplify.md)
+- [In light traffic, a batch waited 30 s and was refused](record-waiters-expire-in-light-traffic.md)
+- [In light traffic, keys in doubt took over a minute to close](record-closes-starve-in-light-traffic.md)
+- [After a gateway's pause, keys in doubt take 45 s to close](record-closes-late-after-gateway-pause.md)
+- [Retried closes at an idle gateway pass the bound](record-closes-at-idle-gateway-amplify.md)
+- [A few waiters waited for the end of the book](record-few-waiters-wait-for-the-book.md)
+- [A dead shard's closes took the other shards' spare](record-dead-shards-closes-take-spare.md)
+- [Prompt refunds were told to wait up to a minute](api-prompt-refunds-wait-a-minute.md)
 - [apply does not start its own machine's nodes if they hold most replicas](seats-apply-does-not-start-own-stores.md)
 - [`apply` stopped live replicas, and called their data deletable](seats-apply-stops-other-hosts.md)
 - [`apply` reported success for a plan that was taken back](seats-cancelled-apply-reports-success.md)

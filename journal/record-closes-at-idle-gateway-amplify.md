@@ -1,0 +1,10 @@
+# Retried closes at an idle gateway pass the bound
+
+**Found by** an independent tester.
+
+**How it showed.** While one gateway carried 1,000 checkouts a second, a job at another closed 2,000 keys through a stall. The ledger got 2.3 to 2.4x; under 0.4.0, 2.6x.
+
+**Cause.** A gateway without first attempts lets every urgent close through, whatever the others carry.
+
+**Still open; nothing was built.** That gateway earns no spare, and the busy one's is promised to its book. The 2% that fit beside it would close these keys in 100 s, which only breaks `refusal_final` instead.
+Keeping both takes a spare that gateways share for each flow, and their reports have only totals.

@@ -185,6 +185,21 @@ class Shop(probe.Cluster):
             check=True,
         )
 
+    def watermark(self, node):
+        return self.dir / "seats" / (node["name"] + ".watermark")
+
+    def save_host(self, node):
+        """As save, with all that the node keeps on its host."""
+        self.save(node)
+        if self.watermark(node).exists():
+            shutil.copy(self.watermark(node), self.root)
+
+    def put_back_host(self, node):
+        self.watermark(node).unlink(missing_ok=True)
+        if (copy := self.root / self.watermark(node).name).exists():
+            copy.rename(self.watermark(node))
+        self.put_back(node)
+
     def put_back(self, node):
         shutil.rmtree(self.dir / node["data_dir"])
         (self.root / ("copy-" + node["name"])).rename(self.dir / node["data_dir"])

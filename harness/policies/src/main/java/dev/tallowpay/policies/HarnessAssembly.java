@@ -72,7 +72,12 @@ final class HarnessAssembly implements Assembly {
         StoreSettings product = Assembly.super.store(dataDir);
         return settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC
                 ? new StoreSettings(
-                        dataDir, new UnsyncedDisk(), product.witnesses(), product.priority(), product.patience())
+                        dataDir,
+                        product.watermark(),
+                        new UnsyncedDisk(),
+                        product.witnesses(),
+                        product.priority(),
+                        product.patience())
                 : product;
     }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Takes out of a {@link Lineage} the openings of terms that its history never had. A checkpoint's lineage may be ahead of
- * its data, and a group that is restored from it goes another way from there.
+ * Reads the openings of terms in a {@link Lineage}, and takes out those that its history never had. A checkpoint's lineage
+ * may be ahead of its data, and a group that is restored from it goes another way from there.
  */
 public final class Openings {
     private Openings() {}
@@ -29,6 +29,18 @@ public final class Openings {
                 .min()
                 .orElse(Long.MAX_VALUE);
         return keep(lineage, opening -> opening.getPreviousTerm() < fork);
+    }
+
+    /**
+     * Whether a later term was opened in a log that did not reach this entry. Where openings have been dropped, the
+     * answer errs towards no.
+     */
+    public static boolean wentOnWithout(Lineage lineage, Position entry) {
+        return lineage.getOpeningsList().stream()
+                .filter(opening -> opening.getTerm() > entry.term())
+                .findFirst()
+                .filter(next -> next.getPreviousTerm() < entry.term() || next.getIndex() <= entry.index())
+                .isPresent();
     }
 
     /** In one history a term is opened once, and followed by one other. */

@@ -6,7 +6,7 @@ public record Position(long index, long term) {
     public static final Position ORIGIN = new Position(0, 0);
 
     /** Raft's "at least as up to date", for the logs that end at these positions. */
-    boolean covers(Position other) {
+    public boolean covers(Position other) {
         return term != other.term ? term > other.term : index >= other.index;
     }
 }

@@ -12,14 +12,18 @@ import java.time.Duration;
  * @param patience how long a voter may be silent before it is voted out
  * @param dataDir holds everything that this replica persists: {@code log/}, {@code state/} and, while
  *     one is in transit, {@code snapshots/}
+ * @param watermark a file outside {@code dataDir} that says how far the data has come
  */
-public record StoreSettings(Path dataDir, Disk disk, Witnesses witnesses, ApplyPriority priority, Duration patience) {
+public record StoreSettings(
+        Path dataDir, Path watermark, Disk disk, Witnesses witnesses, ApplyPriority priority, Duration patience) {
     /** The only disk and witnesses that a production node uses. */
     public static StoreSettings in(Path dataDir) {
-        return new StoreSettings(dataDir, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED, RaftConfig.PATIENCE);
+        Path watermark = dataDir.resolveSibling("seats").resolve(dataDir.getFileName() + ".watermark");
+        return new StoreSettings(
+                dataDir, watermark, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED, RaftConfig.PATIENCE);
     }
 
     public StoreSettings with(ApplyPriority priority) {
-        return new StoreSettings(dataDir, disk, witnesses, priority, patience);
+        return new StoreSettings(dataDir, watermark, disk, witnesses, priority, patience);
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,7 @@ class RolledBackShardTest {
                 for (Slot store : control.slots(Tier.STORE)) {
                     Folders.copy(control.dataDir(store), dir.resolve(copy + store.name()));
                 }
+                Folders.copy(control.dir().resolve("seats"), dir.resolve(copy + "seats"));
                 control.up();
             }
 
@@ -62,10 +64,16 @@ class RolledBackShardTest {
         }
     }
 
-    /** Their only witness is down, so they cannot know. */
+    /** Their watermarks go back too, and their only other witness is down, so they cannot know. */
     private void thePayersCallNoKeyOpenBeforeTheyHearOfTheirRollback(TestCluster cluster) throws IOException {
         Cluster control = cluster.control();
-        control.stop(replicas(control, PAYEES));
+        String operator = "operator:" + idOn(PAYERS, "operator:");
+        String payee = idOn(PAYEES, "shopper:");
+        String topUp = "{\"shopper\": \"%s\", \"amount\": 1}".formatted(payee);
+        long before = cluster.balance("shopper:" + payee);
+        control.stop(control.slots(Tier.STORE));
+        Folders.delete(control.dir().resolve("seats"));
+        Folders.copy(dir.resolve("oldseats"), control.dir().resolve("seats"));
         restore(control, PAYERS, "old");
 
         assertThat(cluster.read(SHOPPER, "/v1/keys/old0").body().path("state").asText())
@@ -78,8 +86,23 @@ class RolledBackShardTest {
             });
         }
 
+        assertThat(cluster.attempt(cluster.gateway(0), operator, "POST /v1/top-ups", "t0", topUp)
+                        .definite())
+                .isFalse();
+
+        // On the operator's mistaken word they reuse sequence numbers that the payees have seen, and go past them.
+        Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
+        for (int i = 0; i < 10; i++) {
+            assertThat(cluster.write(operator, "POST /v1/top-ups", "t" + i, topUp)
+                            .status())
+                    .isEqualTo(201);
+        }
+
         assertFoundOut(cluster, PAYERS);
+        await(() -> cluster.balance("shopper:" + payee) == before + 10);
         assertThat(cluster.balance(MERCHANT)).isEqualTo(7);
+        Shell.Result books = Shell.tallowpay("books", "--dir", control.dir());
+        assertThat(books.exitCode()).as("%s", books).isEqualTo(1);
 
         assertThat(Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS)
                         .ok())
@@ -88,6 +111,15 @@ class RolledBackShardTest {
         assertThat(Shell.tallowpay("books", "--dir", control.dir()).ok())
                 .as("four credits have lost their charges")
                 .containsPattern("loss balances +1 +-4\n");
+        assertThat(cluster.balance("shopper:" + payee)).isEqualTo(before + 10);
+    }
+
+    private static String idOn(int group, String kind) {
+        return IntStream.iterate(0, n -> n + 1)
+                .mapToObj(Integer::toString)
+                .filter(id -> new Placement(2).shardOf(kind + id) == group)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void assertFoundOut(TestCluster cluster, int group) {

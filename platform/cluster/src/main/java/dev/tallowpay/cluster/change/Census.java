@@ -137,8 +137,17 @@ public final class Census {
     /** Why the group may lose writes without this seat, if another member is known to have lost a disk too. */
     Optional<String> secondLoss(Posting lost) {
         List<Holder> members = members(lost.group());
-        return replicas(lost.group())
+        List<Posting> survivors = replicas(lost.group())
                 .filter(node -> !lost.isSameNodeAs(node) && members.contains(Holder.of(node)))
+                .toList();
+        if (!survivors.isEmpty()
+                && survivors.stream().allMatch(node -> facts(node).has("below_watermark"))) {
+            return Optional.of(
+                    ("writes that store group %1$d had applied are missing from %2$s, and may be on %3$s alone."
+                                    + " Start %3$s, or put the newest data back")
+                            .formatted(lost.group(), Patience.names(survivors), lost.name()));
+        }
+        return survivors.stream()
                 .filter(this::hasGoneBack)
                 .findFirst()
                 .map(node ->

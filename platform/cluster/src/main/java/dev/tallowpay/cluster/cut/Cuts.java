@@ -36,6 +36,7 @@ final class Cuts {
                 try (Cut cut =
                         new Cut(cluster, Shards.each(shards, shard -> groups.source(shard, preferred, failed)))) {
                     cut.take(Shards.each(shards, groups::leader), FIRST_LONGEST_HOLD.multipliedBy(1L << (attempt - 1)));
+                    groups.requireHistory(shards);
                     return use.of(cut);
                 }
             } catch (IOException e) {

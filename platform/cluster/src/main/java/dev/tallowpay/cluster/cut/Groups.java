@@ -60,6 +60,16 @@ public final class Groups {
         return leading(group).facts().has(fact);
     }
 
+    /** Asks each leader again, and throws if it knows that its group has lost history. */
+    void requireHistory(int groups) throws IOException {
+        for (int group = 0; group < groups; group++) {
+            JsonNode loss = consoles.ask(leader(group), PATIENCE, "status").get("history_lost");
+            if (loss != null) {
+                throw new IOException("store group %d has lost history: %s".formatted(group, loss.asText()));
+            }
+        }
+    }
+
     /** Has the group's leader put a command through its log. */
     byte[] write(int group, String... words) throws IOException {
         try (ConsoleClient console = consoles.connect(leader(group), WRITE_PATIENCE)) {

@@ -91,6 +91,17 @@ class SurvivorsTest {
         assertThat(census.secondLoss(lost)).isEmpty();
     }
 
+    @Test
+    void soAreSurvivorsThatAllLackAWriteWhichWasApplied() {
+        Posting lost = silent(0, 0);
+        facts(running(1, 0, 0, FOUNDERS)).put("below_watermark", true);
+        Posting other = running(2, 0, 0, FOUNDERS);
+        assertThat(census.secondLoss(lost)).isEmpty();
+
+        facts(other).put("below_watermark", true);
+        assertThat(census.secondLoss(lost).orElseThrow()).contains("may be on store-0 alone");
+    }
+
     private ObjectNode facts(Posting replica) {
         return (ObjectNode) census.facts(replica);
     }

@@ -62,6 +62,7 @@ final class Applier implements CheckpointSource {
 
     private final StateMachine state;
     private final Custody custody;
+    private final Watermark watermark;
     private final ApplyPriority priority;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
@@ -86,7 +87,8 @@ final class Applier implements CheckpointSource {
     private boolean failed;
 
     /** @param base where the log begins. A state that is older than that cannot go on from it */
-    Applier(StateMachine state, Position base, Custody custody, ApplyPriority priority) {
+    Applier(StateMachine state, Position base, Custody custody, Watermark watermark, ApplyPriority priority) {
+        this.watermark = watermark;
         this.custody = custody;
         this.priority = priority;
         this.state = state;
@@ -133,6 +135,7 @@ final class Applier implements CheckpointSource {
                 }
                 progress = progressOf(state, progress.hasRoom() && (whole || state.hasRoom()));
             });
+            watermark.save();
             worker = null;
             int writes = 0;
             for (Committed committed : entries) {
@@ -250,6 +253,9 @@ final class Applier implements CheckpointSource {
         Iterator<byte[]> answers = state.apply(
                         committed.index(), committed.entry().getTerm(), time, commands, waiting > 0)
                 .iterator();
+        if (state.appliedAWrite()) {
+            watermark.raise(new Position(committed.index(), committed.entry().getTerm()));
+        }
         for (int i = 0; i < waiting; i++) {
             replies.add(Fence.inTime(batch, i) ? new Reply.Answer(answers.next()) : FENCED);
         }
@@ -368,6 +374,7 @@ final class Applier implements CheckpointSource {
         execute(() -> {
             closed = true;
             custody.save();
+            watermark.close();
             if (torn) {
                 state.abandon();
             } else {

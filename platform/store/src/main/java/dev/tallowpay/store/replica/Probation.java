@@ -1,6 +1,8 @@
 package dev.tallowpay.store.replica;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tallowpay.raft.Openings;
+import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Call;
@@ -17,13 +19,15 @@ import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.StateMachine;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Stands before a leader's handler while the group's data may be an older copy: after two of its replicas have
- * {@linkplain Restarts started}, until it has compared its history with every other group's. Meanwhile it answers only for
- * keys that are settled, and takes no credits or slots. Nothing here is replicated. Use on the loop.
+ * {@linkplain Restarts started}, until it has compared its history with every other group's. And while it is known to be
+ * one, since the log lacks the {@link Watermark}. Meanwhile it answers only for keys that are settled, and takes no credits
+ * or slots. Nothing here is replicated. Use on the loop.
  */
 final class Probation implements Service {
     private static final Reply NOT_YET = new Reply.Refused(Cause.UNAVAILABLE);
@@ -32,22 +36,42 @@ final class Probation implements Service {
     private final Raft raft;
     private final Supplier<Map<String, Object>> state;
     private final Service replica;
+    private final Watermark watermark;
+    private final BooleanSupplier open;
     private final Restarts restarts;
+    private final ForgottenTerms forgottenTerms;
 
     /** A leader that had the whole history once keeps it for its term. */
     private long trustedTerm;
 
-    /** {@code state} gives the state machine's latest status. */
-    Probation(Node node, int self, Raft raft, Supplier<Map<String, Object>> state, Service replica) {
+    /**
+     * @param state gives the state machine's latest status
+     * @param open whether this replica leads, and has applied all that earlier leaders wrote
+     */
+    Probation(
+            Node node,
+            int self,
+            Raft raft,
+            Watermark watermark,
+            Supplier<Map<String, Object>> state,
+            BooleanSupplier open,
+            Service replica) {
+        this.watermark = watermark;
+        this.open = open;
         this.node = node;
         this.raft = raft;
         this.state = state;
         this.replica = replica;
         restarts = new Restarts(self);
+        forgottenTerms = new ForgottenTerms(raft, self, watermark);
     }
 
     /** Call before the Raft core gets the message. */
     void hear(int from, Message message) {
+        if (message.getWatermarkIndex() > 0) {
+            watermark.raise(new Position(message.getWatermarkIndex(), message.getWatermarkTerm()));
+        }
+        forgottenTerms.hear(from, message);
         restarts.hear(from, message, raft.term(), raft.state() != Raft.State.REJOINING);
         if (message.hasAppendReply() && message.getTerm() == raft.term() && leads() && !inDoubt()) {
             restarts.forget();
@@ -57,18 +81,39 @@ final class Probation implements Service {
     /** Adds what this replica knows to a message of the Raft core. */
     Message annotate(Message message) {
         boolean doubt = leads() ? inDoubt() : restarts.mayHaveLostWrites();
+        if (message.hasInquiry() || message.hasReport()) {
+            Position mark = watermark.position();
+            return message.toBuilder()
+                    .setDoubt(doubt)
+                    .setLeads(leads())
+                    .setWatermarkIndex(mark.index())
+                    .setWatermarkTerm(mark.term())
+                    .build();
+        }
         return doubt ? message.toBuilder().setDoubt(true).build() : message;
     }
 
-    void addTo(Map<String, Object> facts) {
-        if (inDoubt()) {
+    /** {@code last} is where this replica's log ends. */
+    void addTo(Map<String, Object> facts, Position last) {
+        if (raft.state() == Raft.State.REJOINING && !last.covers(watermark.position())) {
+            facts.put("below_watermark", true);
+        }
+        if (lacksWatermark()) {
+            facts.putIfAbsent(Agreement.HISTORY_LOST, "this group lacks writes that its replicas had applied");
+        } else if (inDoubt()) {
             facts.put("awaits_comparison", "it takes no new keys until a ledger has reached every other group");
         }
     }
 
+    boolean lostHistory() {
+        return lacksWatermark() || Agreement.lostHistory(state.get());
+    }
+
     @Override
     public void call(Call call, Consumer<Reply> done) {
-        if (!inDoubt() && !(StateMachine.isDelivery(call.body()) && Agreement.lostHistory(state.get()))) {
+        if (!inDoubt()
+                && !lacksWatermark()
+                && !(StateMachine.isDelivery(call.body()) && Agreement.lostHistory(state.get()))) {
             replica.call(call, done);
             return;
         }
@@ -106,7 +151,14 @@ final class Probation implements Service {
                 });
             }
             case ACKNOWLEDGE, IF_SETTLED, KIND_NOT_SET -> replica.call(call, done);
-            case QUERY, TAIL, GIVE, ADVANCE, SHIPMENT -> done.accept(NOT_YET);
+            case QUERY, TAIL -> {
+                if (lacksWatermark()) {
+                    replica.call(call, done);
+                } else {
+                    done.accept(NOT_YET);
+                }
+            }
+            case GIVE, ADVANCE, SHIPMENT -> done.accept(NOT_YET);
         }
     }
 
@@ -126,7 +178,13 @@ final class Probation implements Service {
     private boolean onlyInDoubt(Reply reply) {
         return reply instanceof Reply.Answer answer
                 && answer.as(StoreResponse.parser()).getDecision().getState() == Decision.State.HISTORY_LOST
-                && !Agreement.lostHistory(state.get());
+                && !lostHistory();
+    }
+
+    /** Any write of this term raises the watermark past what is lost, and only the operator's word gets through. */
+    private boolean lacksWatermark() {
+        Position mark = watermark.position();
+        return mark.term() < raft.term() && open.getAsBoolean() && Openings.wentOnWithout(raft.lineage(), mark);
     }
 
     private boolean inDoubt() {

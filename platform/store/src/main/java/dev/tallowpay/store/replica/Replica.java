@@ -19,6 +19,7 @@ import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.cut.StoreConsole;
 import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.folder.WatermarkFile;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,7 +100,9 @@ public final class Replica implements Role {
         // All that the disk can fail is above, so that a start can be repeated.
         peers = new Peers(node, folder.seat());
         reachability = new Reachability(node, peers);
-        applier = new Applier(state, log.base(), custody, settings.priority());
+        Watermark watermark = new Watermark(
+                new WatermarkFile(settings.watermark(), folder.seat().cluster()));
+        applier = new Applier(state, log.base(), custody, watermark, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
                 new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
@@ -129,7 +132,7 @@ public final class Replica implements Role {
                 metrics::scrubbed);
         ticker = new Ticker(loop);
         probation = new Probation(
-                node, peers.self(), raft, applier::status, new SpellingCheck(applier::status, this::take));
+                node, peers.self(), raft, watermark, applier::status, intake::open, new SpellingCheck(applier::status, this::take));
         console = new StoreConsole(node, probation, applier, folder.snapshots());
     }
 
@@ -237,6 +240,7 @@ public final class Replica implements Role {
                 compact();
             }
             noteProblem();
+            metrics.historyLost(probation.lostHistory());
             metrics.publish(currentStatus());
         }
     }
@@ -305,7 +309,7 @@ public final class Replica implements Role {
     public Map<String, Object> status() {
         Map<String, Object> facts = currentStatus().toMap();
         facts.putAll(applier.status());
-        probation.addTo(facts);
+        probation.addTo(facts, log.last());
         return facts;
     }
 

@@ -17,6 +17,7 @@ final class ReplicaMetrics {
     private final Counter snapshots;
     private final Counter scrubbed;
     private volatile ReplicaStatus status = ReplicaStatus.STARTING;
+    private volatile boolean historyLost;
 
     ReplicaMetrics(PrometheusRegistry registry) {
         this.registry = registry;
@@ -44,6 +45,7 @@ final class ReplicaMetrics {
                 "damaged",
                 "1 from finding damage in the state until a peer's has replaced it.",
                 now -> flag(now.damaged()));
+        gauge("history_lost", "1 while this shard is known to lack writes that it once had.", _ -> flag(historyLost));
         gauge(
                 "folder_problem",
                 "1 while the data folder is refused, or the shard's folders do not let it start.",
@@ -52,6 +54,10 @@ final class ReplicaMetrics {
 
     void publish(ReplicaStatus latest) {
         status = latest;
+    }
+
+    void historyLost(boolean known) {
+        historyLost = known;
     }
 
     void proposed(int commandCount) {

@@ -15,7 +15,7 @@ import java.util.Map;
 public record Agreement(int shards, long comparedTerm, List<Integer> witnesses, List<Integer> losers) {
     private static final String GROUPS = "groups";
     private static final String COMPARED_TERM = "compared_term";
-    private static final String HISTORY_LOST = "history_lost";
+    public static final String HISTORY_LOST = "history_lost";
 
     /** Whether a state with this status has compared in this term, with at least so many shards in all. */
     public static boolean compared(Map<String, Object> status, long term, int shards) {

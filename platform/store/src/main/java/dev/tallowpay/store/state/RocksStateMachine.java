@@ -107,7 +107,6 @@ public final class RocksStateMachine implements StateMachine {
                 opened().database().sizeBytes() + opened().archive().sizeBytes(),
                 opened().shard().backlogs(logTimeMillis),
                 hasRoom);
-        metrics.update(opened().shard().agreement());
         metrics.warming(!opened().warmup().isOver());
         return hasRoom;
     }
@@ -132,6 +131,11 @@ public final class RocksStateMachine implements StateMachine {
     @Override
     public long appliedTerm() {
         return opened().shard().appliedTerm();
+    }
+
+    @Override
+    public boolean appliedAWrite() {
+        return opened().shard().appliedAWrite();
     }
 
     @Override

@@ -41,6 +41,7 @@ final class Shard {
     private final Departures departures;
     private final Imports imports;
     private final long openedAt;
+    private boolean appliedAWrite;
 
     Shard(ShardId id, Storage storage, StateMetrics metrics) {
         ShardRecord stored = storage.stored();
@@ -85,12 +86,17 @@ final class Shard {
         return record.getAppliedTimeMillis();
     }
 
+    boolean appliedAWrite() {
+        return appliedAWrite;
+    }
+
     void beginEntry(long index, long term, long logTimeMillis) {
         if (index <= appliedIndex() || logTimeMillis < appliedTimeMillis()) {
             throw new IllegalArgumentException("entry %d at %d ms does not follow entry %d at %d ms"
                     .formatted(index, logTimeMillis, appliedIndex(), appliedTimeMillis()));
         }
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);
+        appliedAWrite = false;
         owners.saveIfMany();
         keyHashes.takeSupplied();
         links.beginEntry(term);
@@ -116,7 +122,7 @@ final class Shard {
             for (int i = 0; i < some.size(); i++) {
                 FlatTransfer transfer = transfers.get(i);
                 if (transfer != null) {
-                    testimony.changing();
+                    changing();
                 }
                 if (transfer == null || !payments.tryToMake(transfer, appliedTimeMillis())) {
                     StoreResponse response = write(some.get(i), answer);
@@ -129,6 +135,11 @@ final class Shard {
             }
         }
         return answers;
+    }
+
+    private void changing() {
+        testimony.changing();
+        appliedAWrite |= !links.lostHistory();
     }
 
     /** Null for any other command, and for a transfer that is not valid or not for this shard. */
@@ -158,18 +169,21 @@ final class Shard {
                 }
                 case TRANSACTION -> {
                     checks.check(request.getTransaction(), command.length);
-                    testimony.changing();
+                    changing();
                     response.setDecision(transactions.decide(request.getTransaction(), appliedTimeMillis()));
                 }
                 case CLOSE_KEY -> {
                     KeyRef key = request.getCloseKey();
                     checks.checkLocal(key.getOwner());
-                    testimony.changing();
+                    changing();
                     response.setDecision(transactions.close(key));
                 }
                 case DELIVER -> response.setReceipts(inbox.deliver(request.getDeliver(), appliedTimeMillis()));
                 case ACKNOWLEDGE -> outbox.acknowledge(request.getAcknowledge());
-                case ACCEPT_LOSS -> links.acceptLoss();
+                case ACCEPT_LOSS -> {
+                    links.acceptLoss();
+                    appliedAWrite = true;
+                }
                 case GIVE -> response.setGiving(departures.give(request.getGive()));
                 case ADVANCE -> {
                     ShipmentReceipt receipt = request.getAdvance().getReceipt();
@@ -179,7 +193,7 @@ final class Shard {
                     }
                 }
                 case SHIPMENT -> {
-                    testimony.changing();
+                    changing();
                     spellings.searchAgain();
                     response.setShipmentReceipt(imports.take(request.getShipment(), appliedTimeMillis()));
                 }

@@ -69,6 +69,12 @@ public interface StateMachine extends AutoCloseable {
     /** The term of the last entry applied; 0 if there is none. */
     long appliedTerm();
 
+    /**
+     * Whether the last entry applied may have changed what callers are told: it was not one of those in which the shards
+     * only settle and compare, nor applied under a known loss of history.
+     */
+    boolean appliedAWrite();
+
     /** The log time of the last entry applied. */
     long appliedTimeMillis();
 

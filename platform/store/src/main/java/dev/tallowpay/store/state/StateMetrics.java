@@ -12,7 +12,6 @@ final class StateMetrics {
     private final Gauge lag;
     private final Gauge disk;
     private final Gauge blocked;
-    private final Gauge historyLost;
     private final Gauge warming;
     private final Counter vainSearches;
 
@@ -21,8 +20,6 @@ final class StateMetrics {
         lag = gauge(registry, "settlement_lag_seconds", "Age of the oldest unacknowledged send");
         disk = gauge(registry, "state_disk_bytes", "Size of the state's files");
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
-        historyLost =
-                gauge(registry, "history_lost", "1 while this shard lacks payments that another has settled with it");
         warming = gauge(registry, "caches_warming", "1 while the caches are being filled after a start");
         vainSearches = Counter.builder()
                 .name("tallowpay_store_vain_key_searches")
@@ -37,10 +34,6 @@ final class StateMetrics {
 
     void searchedInVain() {
         vainSearches.inc();
-    }
-
-    void update(Agreement agreement) {
-        historyLost.set(agreement.witnesses().isEmpty() ? 0 : 1);
     }
 
     void update(long diskBytes, List<Backlog> backlogs, boolean hasRoom) {

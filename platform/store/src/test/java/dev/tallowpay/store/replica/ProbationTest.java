@@ -12,6 +12,7 @@ import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class ProbationTest {
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         shard = new TestShard(folder, RaftConfig.PATIENCE, 1);
+        shard.replicas().forEach(ProbationTest::awaitSeat);
     }
 
     @AfterEach
@@ -73,6 +75,36 @@ class ProbationTest {
             assertThat(awaitsComparison()).isTrue();
             assertThat(shard.leader().call(increment("k"), AMPLE).join()).isNotInstanceOf(Reply.Answer.class);
         }
+    }
+
+    /** It cannot tell this from their having elected, written and gone back while it slept. */
+    @Test
+    void aLeaderThatSleptThroughTheStartsOfBothFollowersDoesNotLeadOnUnquestioned() {
+        shard.ask(ACCEPT_LOSS);
+        writeToAll("k");
+        TestReplica sleeper = shard.leader();
+        List<TestReplica> followers = shard.others(sleeper);
+        CompletableFuture<Boolean> asleep = new CompletableFuture<>();
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        sleeper.loop().execute(() -> {
+            asleep.complete(true);
+            woken.join();
+        });
+        asleep.join();
+        try {
+            followers.forEach(TestReplica::stop);
+            followers.forEach(shard::restart);
+            for (TestReplica follower : shard.others(sleeper)) {
+                eventually()
+                        .until(() -> List.of(sleeper.self().name())
+                                .equals(follower.status().get("awaits")));
+            }
+        } finally {
+            woken.complete(true);
+        }
+        shard.others(sleeper).forEach(ProbationTest::awaitSeat);
+
+        eventually().until(this::awaitsComparison);
     }
 
     private boolean awaitsComparison() {

@@ -31,6 +31,7 @@ import dev.tallowpay.store.folder.Seat;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -97,7 +98,13 @@ final class TestReplica implements Node {
             return Replica.start(
                     this,
                     folder,
-                    new StoreSettings(dataDir, disk, Witnesses.ALL, ApplyPriority.FIXED, patience),
+                    new StoreSettings(
+                            dataDir,
+                            StoreSettings.in(dataDir).watermark(),
+                            disk,
+                            Witnesses.ALL,
+                            ApplyPriority.FIXED,
+                            patience),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);
         } catch (IOException e) {
@@ -132,6 +139,13 @@ final class TestReplica implements Node {
 
     Optional<Map<String, Object>> statusIfServing() {
         return onLoop(() -> Optional.of(role.status()).filter(_ -> serving()));
+    }
+
+    double gauge(String name) {
+        return ((GaugeSnapshot) metrics().scrape(name::equals).get(0))
+                .getDataPoints()
+                .getFirst()
+                .getValue();
     }
 
     byte[] command(String words) {

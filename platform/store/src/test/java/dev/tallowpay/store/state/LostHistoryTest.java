@@ -77,8 +77,7 @@ class LostHistoryTest {
                 assertThat(feed(shards, other, 1)).doesNotHaveDuplicates().containsAll(since.get(shard));
                 boolean lost = !feed(shards, shard, 0).containsAll(feed(shards, other, 1))
                         || !feed(shards, shard, 1).containsAll(feed(shards, other, 0));
-                assertThat(shards.get(shard).gauge("tallowpay_store_history_lost"))
-                        .isEqualTo(lost ? 1 : 0);
+                assertThat(lostHistory(shards.get(shard))).isEqualTo(lost);
                 if (lost) {
                     assertThat(List.of(
                                     pay(shards, shard, random),
@@ -111,7 +110,7 @@ class LostHistoryTest {
                 second.state().restore(scratch.resolve(copy), () -> false);
                 second.beginTerm();
                 settle(shards);
-                assertThat(second.gauge("tallowpay_store_history_lost")).isEqualTo(copy.equals("old") ? 1 : 0);
+                assertThat(lostHistory(second)).isEqualTo(copy.equals("old"));
             }
 
             assertThat(feed(shards, 1, 1)).hasSize(3).isEqualTo(feed(shards, 0, 0));
@@ -184,8 +183,12 @@ class LostHistoryTest {
             target.beginTerm();
             settle(shards);
 
-            assertThat(target.gauge("tallowpay_store_history_lost")).isEqualTo(1);
+            assertThat(lostHistory(target)).isTrue();
         }
+    }
+
+    private static boolean lostHistory(Replica shard) {
+        return Agreement.lostHistory(shard.state().status());
     }
 
     private static void goesOnOnceTheLossIsAccepted(List<Replica> shards, Random random) {

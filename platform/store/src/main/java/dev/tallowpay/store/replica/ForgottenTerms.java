@@ -1,0 +1,51 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.wire.Message;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Two old disks forget their elections with their writes. The group would hold the same terms again, and a leader that
+ * slept through them would lead on unquestioned. So a replica that has started takes part only in a later term, if
+ * the {@link Watermark} shows that terms are forgotten, or if both of a leader's followers were starting at once.
+ */
+final class ForgottenTerms {
+    private final Raft raft;
+    private final int self;
+    private final Watermark watermark;
+    private final Set<Integer> starting = new HashSet<>();
+    private boolean leaderReported;
+    private boolean passed;
+
+    ForgottenTerms(Raft raft, int self, Watermark watermark) {
+        this.raft = raft;
+        this.self = self;
+        this.watermark = watermark;
+    }
+
+    /** Call before the Raft core gets the message. */
+    void hear(int from, Message message) {
+        if (!raft.admitted()) {
+            leaderReported |= message.getLeads();
+            if (Restarts.isOfAStart(message)) {
+                starting.add(from);
+            }
+        } else if (!passed) {
+            passed = true;
+            long reached = watermark.position().term();
+            if (reached > raft.term() || (leaderReported && startedBesideAVoter())) {
+                // A message of no kind only tells the term.
+                raft.receive(
+                        from,
+                        Message.newBuilder()
+                                .setTerm(Math.max(reached, raft.term()) + 1)
+                                .build());
+            }
+        }
+    }
+
+    private boolean startedBesideAVoter() {
+        return raft.membership().votes(self) && starting.stream().anyMatch(raft.membership()::votes);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.store.StoreSettings;
+import dev.tallowpay.store.api.Decision;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster's only group, whose data folders go back to copies. */
+class WatermarkTest {
+    @TempDir
+    Path copies;
+
+    private TestShard shard;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder);
+        assertThat(write("kept")).isEqualTo(Decision.State.APPLIED);
+        restartAll(replica -> copy(replica, "old"));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void aLostKeyIsNotPaidAgainUntilTheLossIsAccepted() throws IOException {
+        write("lost");
+        restartAll(replica -> putBack(replica, "old"));
+        for (int start = 0; start < 2; start++) {
+            assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+            assertThat(write("kept")).isEqualTo(Decision.State.APPLIED);
+            assertThat(shard.statusOfLeader()).containsKey("history_lost");
+            eventually().until(() -> shard.leader().gauge("tallowpay_store_history_lost") == 1);
+            restartAll(_ -> {});
+        }
+
+        shard.ask(ProbationTest.ACCEPT_LOSS);
+        restartAll(_ -> {});
+
+        assertThat(write("lost")).isEqualTo(Decision.State.APPLIED);
+        assertThat(shard.count()).isEqualTo(2);
+    }
+
+    @Test
+    void theNewestDataServesAgainOnceItIsBack() throws IOException {
+        write("second");
+        restartAll(replica -> copy(replica, "newest"));
+        shard.count();
+        restartAll(replica -> putBack(replica, "old"));
+        assertThat(write("third")).isEqualTo(Decision.State.HISTORY_LOST);
+
+        restartAll(replica -> putBack(replica, "newest"));
+
+        assertThat(write("third")).isEqualTo(Decision.State.APPLIED);
+        assertThat(shard.count()).isEqualTo(3);
+    }
+
+    @Test
+    void oneWatermarkIsEnoughThoughTheOthersAreDamagedOrGone() throws IOException {
+        write("lost");
+        long written = (Long) shard.statusOfLeader().getOrDefault("applied", 0L);
+        eventually().until(() -> (Long) shard.replicas().get(2).status("applied") >= written);
+        restartAll(replica -> {
+            putBack(replica, "old");
+            Path watermark = StoreSettings.in(shard.dataDir(replica.self())).watermark();
+            switch (replica.self().index()) {
+                case 0 -> Files.deleteIfExists(watermark);
+                case 1 -> Files.writeString(watermark, "\177".repeat(64));
+                default -> {}
+            }
+        });
+
+        assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+    }
+
+    @Test
+    void oldDisksBesideOneThatHasEverythingStopNothing() throws IOException {
+        write("second");
+        TestReplica whole = shard.leader();
+        restartAll(replica -> {
+            if (!replica.equals(whole)) {
+                putBack(replica, "old");
+            }
+        });
+
+        assertThat(write("third")).isEqualTo(Decision.State.APPLIED);
+        assertThat(shard.count()).isEqualTo(3);
+    }
+
+    private interface WhileStopped {
+        void with(TestReplica replica) throws IOException;
+    }
+
+    private void restartAll(WhileStopped action) throws IOException {
+        List<TestReplica> replicas = List.copyOf(shard.replicas());
+        replicas.forEach(TestReplica::stop);
+        for (TestReplica replica : replicas) {
+            action.with(replica);
+        }
+        replicas.forEach(shard::restart);
+    }
+
+    private void copy(TestReplica replica, String name) throws IOException {
+        Folders.copy(
+                shard.dataDir(replica.self()),
+                copies.resolve(name + replica.self().name()));
+    }
+
+    private void putBack(TestReplica replica, String name) throws IOException {
+        Folders.delete(shard.dataDir(replica.self()));
+        Folders.copy(copies.resolve(name + replica.self().name()), shard.dataDir(replica.self()));
+    }
+
+    private Decision.State write(String key) {
+        return shard.ask(increment(key)).getDecision().getState();
+    }
+}

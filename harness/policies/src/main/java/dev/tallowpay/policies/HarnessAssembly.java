@@ -70,10 +70,12 @@ final class HarnessAssembly implements Assembly {
     @Override
     public StoreSettings store(Path dataDir) {
         StoreSettings product = Assembly.super.store(dataDir);
+        // A watermark that outlasted the process would stop the shard before the checker could read what it lacks.
+        Path forgotten = dataDir.resolve("watermark-" + ProcessHandle.current().pid());
         return settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC
                 ? new StoreSettings(
                         dataDir,
-                        product.watermark(),
+                        forgotten,
                         new UnsyncedDisk(),
                         product.witnesses(),
                         product.priority(),

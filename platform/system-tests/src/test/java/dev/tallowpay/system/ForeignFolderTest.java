@@ -83,6 +83,8 @@ class ForeignFolderTest {
             Folders.copy(stores.folder(2), dir.resolve("earlier-life"));
             for (int i = 0; i < 3; i++) {
                 Stores.put(dir.resolve("copy-" + i), stores.folder(i));
+                // Or the shard would know that it has gone back, and begin no second life.
+                Files.deleteIfExists(dir.resolve("own/seats/store-" + i + ".watermark"));
             }
             stores.start(0, 1, 2);
             stores.topUp("own", 10);

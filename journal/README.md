@@ -237,7 +237,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A key that 0.3.0 stored with a space could pay twice](ops-padded-key-pays-twice.md)
 - [A refused `apply` had changed the cluster](ops-refused-apply-changes-the-cluster.md)
 - [`replace` started the new holder on a folder that was refused](ops-replace-keeps-refused-folder.md)
-- [The rollback of a cluster's only group is not noticed](record-K1-only-group-rolled-back.md)
+- [The rollback of a cluster's only group was not noticed](record-K1-only-group-rolled-back.md)
+- [Store hosts that go back as a whole](record-K1-whole-hosts-rolled-back.md)
+- [A growth's target that goes back strands its slots](record-K8-rolled-back-target-strands-slots.md)
 - [A rollback without a witness was never noticed](record-K1-rollback-never-noticed.md)
 - [A rolled-back group answered before its witness was heard](record-K1-rolled-back-shard-answers.md)
 - [One bad block in each replica stopped the shard](record-K11-three-bad-blocks.md)

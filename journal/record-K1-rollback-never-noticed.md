@@ -12,8 +12,7 @@ Groups remembered only the credits that passed between them.
 
 A shard that has changed since its last send offers its relay an empty send to another shard (`Testimony`). From there on it is a send like any other, so nothing new is stored, and 0.4.0 applies it alike. Slots that arrive in a move count as a change, so the rollback of a growth's target is reported too.
 
-Still open: what no other group has heard of is not told from a restart. That is the rollback of a cluster with one group, of all groups together, or of a group's last half second. `harness/finds/record-K1-only-group-rolled-back` shows the first.
-If the whole cluster folder goes back too, nothing is left that could know. If only the data folders do, the cluster folder could be a witness; that was not tried, since a store node keeps nothing outside its `data_dir`. `backup` does notice if the data is older than the last backup.
+That left what no other group has heard of: the rollback of a cluster with one group, of all groups together, or of a group's last half second. [Watermarks](record-K1-only-group-rolled-back.md) now cover those.
 
 The script that showed the bug could not take `history_lost` for an answer to a look-up. It now can, and also fails on any `open`.
 

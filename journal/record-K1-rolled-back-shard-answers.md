@@ -15,10 +15,10 @@ If so, it answers only for settled keys until it has compared with every group i
 
 Waiting after every election was rejected: a failover would then depend on every other group.
 
-Still open: a leader that is frozen while the other two elect, write and are both rolled back, and that wakes without losing its term, answers until its next parcel. It cannot ask for a second comparison within a term.
+That left a leader that is frozen while the other two elect, write and are both rolled back. It now [has to stand again](record-K1-only-group-rolled-back.md).
 
 The script that showed the bug required the lost writes' answers, and could not take a refusal. It now takes a refusal only where the writes are gone.
 
-**Test:** `RolledBackShardTest`, `RestartsTest`. The former no longer requires that writes made before the comparison settle, since there are none.
+**Test:** `RolledBackShardTest`, `RestartsTest`. The former requires that no write is taken before the comparison; that those taken after a mistaken `accept-loss` settle exactly once; and that `books` exits 1 until the loss is booked.
 
 **Cost:** After two or three of its replicas restart, a group takes no new keys until a ledger and every other group are up. `accept-loss` ends that wait.

@@ -24,6 +24,12 @@ Rejected on paper: a count of starts, which an old disk overtakes by being resta
 
 Let C go down at time t, and let B's disk be copied after that. A and B acknowledge writes; A is lost, and B returns on the copy. In another run the whole group loses power at the moment of the copy, and A is lost.
 B's and C's disks are the same in both runs, bit for bit. In the second nothing is missing, and `replace` must work. So no rule on those disks refuses only the first.
-The ages leave that case, and copies from the 5 s before t. Beyond the group, only [another group](lost-history.md) can notice it.
+The ages leave that case, and copies from the 5 s before t.
 
-The ages are not used when all three replicas answer, so two old disks beside a third that was behind still go unnoticed in a cluster of one group.
+## Beyond the disks
+
+B's [watermark](record-K1-only-group-rolled-back.md) is not on its data disk, and tells the two runs apart. `replace` refuses if every other member's log ends before the latest watermark that any of them knows.
+`SurvivorsTest.soAreSurvivorsThatAllLackAWriteWhichWasApplied` and `harness/finds/record-K2-replace-trusts-recent-disk` show it.
+
+A follower applies a write up to about 100 ms after the leader has answered. So if the leader's host is lost with its watermark, and B goes back by less than that, nothing on B's host or C's knows.
+The same holds if [B's whole host goes back](record-K1-whole-hosts-rolled-back.md).

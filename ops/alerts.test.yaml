@@ -47,4 +47,4 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
-            exp_annotations: {summary: Store group 1 lacks payments that other groups have settled with it.}
+            exp_annotations: {summary: Store group 1 lacks writes that it once had.}

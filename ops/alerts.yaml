@@ -55,7 +55,7 @@ groups:
         expr: max by (group) (tallowpay_store_history_lost and on (instance) tallowpay_store_leader == 1) == 1
         labels: {severity: page}
         annotations:
-          summary: "Store group {{ $labels.group }} lacks payments that other groups have settled with it."
+          summary: "Store group {{ $labels.group }} lacks writes that it once had."
 
       - alert: NodeDown
         expr: up{job="tallowpay", spare="false"} == 0

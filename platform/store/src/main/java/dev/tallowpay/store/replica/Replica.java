@@ -132,7 +132,13 @@ public final class Replica implements Role {
                 metrics::scrubbed);
         ticker = new Ticker(loop);
         probation = new Probation(
-                node, peers.self(), raft, watermark, applier::status, intake::open, new SpellingCheck(applier::status, this::take));
+                node,
+                peers.self(),
+                raft,
+                watermark,
+                applier::status,
+                intake::open,
+                new SpellingCheck(applier::status, this::take));
         console = new StoreConsole(node, probation, applier, folder.snapshots());
     }
 

@@ -21,7 +21,7 @@ public interface Loop extends Clock, Executor {
         return this;
     }
 
-    /** Whether more time may have passed since that instant than {@link #nanos} shows, as when the machine was suspended. */
+    /** Whether more time may have passed since that instant than {@link #nanos} shows, as when a virtual machine was paused. */
     default boolean missedTimeSince(long instant) {
         return false;
     }

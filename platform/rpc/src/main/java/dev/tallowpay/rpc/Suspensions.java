@@ -6,8 +6,8 @@ import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Notices time that the monotonic clock has left out, as Linux's does while its machine is suspended. The wall clock
- * counts that time. One that is set forward looks the same, so this may only be used to distrust what is known.
+ * Notices time that even the {@link ElapsedClock} has left out, as when a virtual machine was paused without its knowledge
+ * and its wall clock is then put right. Any step forward looks the same, so this may only be used to distrust what is known.
  */
 final class Suspensions {
     private static final long LEAST_NANOS = Duration.ofSeconds(1).toNanos();

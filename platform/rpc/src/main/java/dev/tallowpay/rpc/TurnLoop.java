@@ -30,7 +30,7 @@ final class TurnLoop implements Loop {
     private final long leastPauseNanos;
     private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
     private long longestSleepNanos = UNTIL_WOKEN;
-    private long previousPoll = System.nanoTime();
+    private long previousPoll = ElapsedClock.SHARED.nanos();
     private double pressure = 1;
     private final Suspensions suspensions = new Suspensions(this, InstantSource.system());
 
@@ -98,7 +98,7 @@ final class TurnLoop implements Loop {
 
     @Override
     public long nanos() {
-        return System.nanoTime();
+        return ElapsedClock.SHARED.nanos();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.ElapsedClock;
 
 /**
  * What one gateway's admission is given.
@@ -13,7 +14,7 @@ import dev.tallowpay.overload.RetryBudget;
 public record EdgeSettings(double retryShare, RateMemory memory, byte[] secret, long epochNanos, long queueBytes) {
     /** For a gateway in this process. The wall clock is read once, so a later step of it changes nothing. */
     public static EdgeSettings of(double retryShare, RateMemory memory, byte[] secret) {
-        long epochNanos = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
+        long epochNanos = System.currentTimeMillis() * 1_000_000 - ElapsedClock.SHARED.nanos();
         return new EdgeSettings(
                 retryShare, memory, secret, epochNanos, Runtime.getRuntime().maxMemory() / 2);
     }

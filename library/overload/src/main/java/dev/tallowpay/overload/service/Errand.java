@@ -5,6 +5,7 @@ import dev.tallowpay.overload.Deadline;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * and note in it what the services below report. Thread-safe.
  */
 public final class Errand {
-    private static final ThreadLocal<@Nullable Errand> CURRENT = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable Bound> CURRENT = new ThreadLocal<>();
 
     private final Clock clock;
     private final @Nullable Deadline deadline;
     private final boolean retry;
     private final boolean probe;
     private volatile boolean marking = true;
+    private volatile Reach reach = () -> () -> true;
+    private volatile @Nullable Class<? extends Throwable> ownTimeout;
     private long queuedBelowNanos;
     private double retryShare = 1;
 
@@ -29,9 +32,10 @@ public final class Errand {
         this.probe = probe;
     }
 
-    /** The errand of this thread, or null outside a guarded handler. */
+    /** The errand of this thread, or null outside a guarded handler and in work that it has detached. */
     public static @Nullable Errand current() {
-        return CURRENT.get();
+        Bound bound = CURRENT.get();
+        return bound != null && bound.withinReach.getAsBoolean() ? bound.errand : null;
     }
 
     /** Makes a task part of this thread's errand, whichever thread runs it. It fits Spring's {@code TaskDecorator}. */
@@ -67,9 +71,26 @@ public final class Errand {
 
     /** Makes this the thread's errand until the result is closed. */
     public Binding bind() {
-        Errand outer = CURRENT.get();
-        CURRENT.set(this);
+        Bound outer = CURRENT.get();
+        CURRENT.set(new Bound(this, reach.fromHere()));
         return () -> CURRENT.set(outer);
+    }
+
+    void confine(Reach to) {
+        reach = to;
+    }
+
+    void expectTimeout(Class<? extends Throwable> kind) {
+        ownTimeout = kind;
+    }
+
+    @Nullable
+    Trouble troubleBehind(Throwable thrown) {
+        Trouble told = UnansweredException.troubleBehind(thrown);
+        Class<? extends Throwable> kind = ownTimeout;
+        return told == null && kind != null && UnansweredException.firstCause(kind, thrown) != null
+                ? Trouble.EXPIRED
+                : told;
     }
 
     /** Whether calls below are marked as retries. */
@@ -97,6 +118,14 @@ public final class Errand {
 
     synchronized double retryShare() {
         return retryShare;
+    }
+
+    private record Bound(Errand errand, BooleanSupplier withinReach) {}
+
+    /** For a protocol in which a thread can detach work without handing it to another, as gRPC's can. */
+    public interface Reach {
+        /** Called on a thread as it takes up the errand. The result tells that thread whether it is still on it. */
+        BooleanSupplier fromHere();
     }
 
     /** Close it on the thread that made it. */

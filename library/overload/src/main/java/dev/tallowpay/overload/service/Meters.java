@@ -18,5 +18,6 @@ public interface Meters {
     /** Returns what adds one to the counter, from any thread. */
     Runnable counter(String name, Map<String, String> tags);
 
+    /** A door or route that is built again registers the same name and tags, and its gauge replaces the earlier one. */
     void gauge(String name, Map<String, String> tags, DoubleSupplier value);
 }

@@ -103,6 +103,16 @@ public final class Route {
             permit.shed();
         }
 
+        /**
+         * The application is cancelling the call, unanswered. A framework does that at a timeout of its own, and
+         * throws its own exception. If one of this kind now leaves the handler, it counts as {@link Trouble#EXPIRED}.
+         */
+        public void cancelling(Class<? extends Throwable> timeout) {
+            if (errand != null) {
+                errand.expectTimeout(timeout);
+            }
+        }
+
         /** The call timed out, was cancelled or lost its connection. */
         public void failed() {
             permit.failed();

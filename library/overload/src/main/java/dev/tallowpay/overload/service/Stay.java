@@ -34,6 +34,16 @@ public sealed interface Stay {
             return errand;
         }
 
+        /** Call it before the handler starts. */
+        public void confineErrand(Errand.Reach reach) {
+            errand.confine(reach);
+        }
+
+        /** The trouble behind what the handler threw, if a guarded call got no answer; otherwise null. */
+        public @Nullable Trouble troubleBehind(Throwable thrown) {
+            return errand.troubleBehind(thrown);
+        }
+
         /** The value of {@link Fields#QUEUED_US} for the reply. */
         public String queuedMicros() {
             return Long.toString(TimeUnit.NANOSECONDS.toMicros(queuedHereNanos + errand.queuedBelowNanos()));

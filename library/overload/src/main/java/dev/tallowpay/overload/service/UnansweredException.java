@@ -33,10 +33,15 @@ public final class UnansweredException extends IOException {
 
     /** The trouble behind an exception, however it was wrapped; null if it has another cause. */
     public static @Nullable Trouble troubleBehind(Throwable thrown) {
+        UnansweredException unanswered = firstCause(UnansweredException.class, thrown);
+        return unanswered == null ? null : unanswered.trouble;
+    }
+
+    static <T extends Throwable> @Nullable T firstCause(Class<T> kind, Throwable thrown) {
         Throwable cause = thrown;
         for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++, cause = cause.getCause()) {
-            if (cause instanceof UnansweredException unanswered) {
-                return unanswered.trouble;
+            if (kind.isInstance(cause)) {
+                return kind.cast(cause);
             }
         }
         return null;

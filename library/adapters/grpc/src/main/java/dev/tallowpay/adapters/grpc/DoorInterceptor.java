@@ -34,10 +34,16 @@ final class DoorInterceptor implements ServerInterceptor {
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         MethodDescriptor<Q, A> method = call.getMethodDescriptor();
 
-        QueueTimer timer = QueueTimer.CURRENT.get();
+        QueueTimer timer = QueueTimer.of(headers);
+        if (timer == null) {
+            String why =
+                    "an interceptor passed on neither the call's Context nor its Metadata: add it before GrpcGuard.server";
+            call.close(Status.INTERNAL.withDescription(why), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
         Request request;
         try {
-            request = read(headers, timer.arrivedAt());
+            request = read(headers, timer);
         } catch (IllegalArgumentException malformed) {
             call.close(Status.INVALID_ARGUMENT.withDescription(malformed.getMessage()), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -47,8 +53,11 @@ final class DoorInterceptor implements ServerInterceptor {
         return new GuardedServerCall<>(call, door, request, timer).start(next, headers);
     }
 
-    private static Request read(Metadata headers, long arrivedAt) {
-        io.grpc.Deadline deadline = Context.current().getDeadline();
+    private static Request read(Metadata headers, QueueTimer timer) {
+        long arrivedAt = timer.arrivedAt();
+        io.grpc.Deadline inContext = Context.current().getDeadline();
+        // A context that an interceptor forked, to let its handler finish, still has the timer.
+        io.grpc.Deadline deadline = QueueTimer.inContext() || inContext != null ? inContext : timer.deadline();
         long budgetNanos = deadline == null
                 ? Request.UNBOUNDED
                 : deadline.timeRemaining(TimeUnit.NANOSECONDS) + (System.nanoTime() - arrivedAt);

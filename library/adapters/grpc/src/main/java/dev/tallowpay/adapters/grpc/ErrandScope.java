@@ -2,21 +2,20 @@ package dev.tallowpay.adapters.grpc;
 
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.Stay;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An errand in a gRPC context. It reaches as far as the call's deadline and cancellation do: work that a handler has
  * detached, with {@code Context.fork} or under {@code Context.ROOT}, is on no errand.
  */
-final class ErrandScope {
+final class ErrandScope implements Errand.Reach {
     private static final Context.Key<ErrandScope> KEY = Context.key("errand");
-
-    /** The errand that this thread has from its gRPC context, and so loses with it. */
-    private static final ThreadLocal<@Nullable Errand> FROM_CONTEXT = new ThreadLocal<>();
 
     private static final ScheduledThreadPoolExecutor DEADLINES = new ScheduledThreadPoolExecutor(1, task -> {
         Thread thread = new Thread(task, "tallowpay-grpc-deadlines");
@@ -45,8 +44,9 @@ final class ErrandScope {
                 : given;
     }
 
-    void begin(Errand admitted) {
-        errand = admitted;
+    void begin(Stay.Admitted admitted) {
+        admitted.confineErrand(this);
+        errand = admitted.errand();
     }
 
     /** The context for the handler. */
@@ -60,23 +60,20 @@ final class ErrandScope {
         if (scope != null && scope.errand != null && scope.reaches(Context.current())) {
             return scope.errand;
         }
-        Errand onThread = Errand.current();
-        return onThread == null
-                        || onThread.equals(FROM_CONTEXT.get())
-                        || (scope != null && onThread.equals(scope.errand))
-                ? null
-                : onThread;
+        return Errand.current();
     }
 
-    /** Runs a callback in the present context. */
-    static void runOn(Errand errand, Runnable callback) {
-        Errand outer = FROM_CONTEXT.get();
-        FROM_CONTEXT.set(KEY.get() == null ? null : errand);
-        try {
-            errand.run(callback);
-        } finally {
-            FROM_CONTEXT.set(outer);
-        }
+    /**
+     * A carried task or a callback begins in a context without the call's deadline. There a fork cannot be told from
+     * any other new context, so each counts as one: to lose a deadline does less harm than to cut work off.
+     */
+    @Override
+    public BooleanSupplier fromHere() {
+        Context begun = Context.current();
+        return () -> {
+            Context now = Context.current();
+            return now.equals(begun) || (reaches(now) && (equals(KEY.get(now)) || !equals(KEY.get(begun))));
+        };
     }
 
     /** A fork keeps the values. It shows by outliving the call, or by being allowed to. */

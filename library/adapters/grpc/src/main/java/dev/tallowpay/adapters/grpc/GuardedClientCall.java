@@ -88,7 +88,7 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
             if (errand == null) {
                 callback.run();
             } else {
-                ErrandScope.runOn(errand, callback);
+                errand.run(callback);
             }
         }
     }

@@ -6,7 +6,6 @@ import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
-import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -142,7 +141,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
             Status status = Wire.status(refused.trouble()).withDescription("refused before the handler started");
             refuse(status, refused.hint(), new Metadata());
         } else if (decision instanceof Stay.Admitted admitted) {
-            scope.begin(admitted.errand());
+            scope.begin(admitted);
             stay = admitted;
             timer.whenClosed(admitted::abandoned);
             if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
@@ -159,10 +158,10 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
             return;
         }
         try {
-            scope.context().run(() -> ErrandScope.runOn(admitted.errand(), callback));
+            scope.context().run(() -> admitted.errand().run(callback));
         } catch (RuntimeException thrown) {
             // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
-            Trouble trouble = UnansweredException.troubleBehind(thrown);
+            Trouble trouble = admitted.troubleBehind(thrown);
             if (trouble == null || closed) {
                 admitted.answered();
                 throw thrown;

@@ -1,29 +1,63 @@
 package dev.tallowpay.adapters.grpc;
 
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a call's wait for the server's executor. Interceptors run after that wait, but a tracer runs on the
- * transport's thread. A call waits twice, with its headers and with its message; the upload between is no queue.
+ * transport's thread. A call waits twice, with its headers and with its message; the upload between is no queue,
+ * and neither is the time that the application's interceptors take over the headers.
  */
 final class QueueTimer extends ServerStreamTracer {
-    static final Context.Key<QueueTimer> CURRENT = Context.key("queue timer");
+    private static final Context.Key<QueueTimer> CURRENT = Context.key("queue timer");
+
+    /** By the identity of their headers, for calls that an interceptor takes out of their context. */
+    private static final Map<Metadata, QueueTimer> OPEN = new ConcurrentHashMap<>();
 
     static final Factory FACTORY = new Factory() {
         @Override
         public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-            return new QueueTimer();
+            var timer = new QueueTimer();
+            OPEN.put(headers, timer);
+            timer.whenClosed(() -> OPEN.remove(headers, timer));
+            return timer;
         }
     };
 
     private final long arrivedAt = System.nanoTime();
     private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
     private volatile long readAt = arrivedAt;
+    private volatile long takenUpAt = arrivedAt;
+    private volatile @Nullable Deadline deadline;
+
+    /** The timer of the call that is starting, or null if it has closed or nothing of it is left to know it by. */
+    static @Nullable QueueTimer of(Metadata headers) {
+        return inContext() ? CURRENT.get() : OPEN.get(headers);
+    }
+
+    static boolean inContext() {
+        return CURRENT.get() != null;
+    }
+
+    /** Runs on the executor and in the call's context, before any interceptor. */
+    @Override
+    public void serverCallStarted(ServerCallInfo<?, ?> call) {
+        takenUpAt = System.nanoTime();
+        deadline = Context.current().getDeadline();
+    }
+
+    /** As the caller sent it. */
+    @Nullable
+    Deadline deadline() {
+        return deadline;
+    }
 
     @Override
     public Context filterContext(Context context) {
@@ -49,8 +83,8 @@ final class QueueTimer extends ServerStreamTracer {
         return arrivedAt;
     }
 
-    /** The total wait of a call whose headers were taken up at {@code startedAt} and whose message is taken up now. */
+    /** The total wait of a call that reached the guard at {@code startedAt} and whose message is taken up now. */
     long queuedNanos(long startedAt) {
-        return (startedAt - arrivedAt) + Math.min(System.nanoTime() - readAt, System.nanoTime() - startedAt);
+        return (takenUpAt - arrivedAt) + Math.min(System.nanoTime() - readAt, System.nanoTime() - startedAt);
     }
 }

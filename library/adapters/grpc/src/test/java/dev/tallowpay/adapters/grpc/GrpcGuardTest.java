@@ -46,6 +46,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
@@ -420,6 +421,79 @@ class GrpcGuardTest {
         call.cancel(true);
 
         inFlight.await(0);
+    }
+
+    @Test
+    void aForkIsOnNoErrandWhereverItIsMade() throws IOException {
+        String edge = serve(Position.EDGE, (question, reply) -> {
+            var seen = new CopyOnWriteArrayList<String>();
+            // This is where other guarded clients, and Errand.carry, look.
+            Runnable look = () -> seen.add(Errand.current() == null ? "free" : "bound");
+            Runnable hereAndForked = () -> {
+                look.run();
+                Context.current().fork().run(look);
+                Context.current()
+                        .fork()
+                        .run(() ->
+                                CompletableFuture.runAsync(Errand.carry(look)).join());
+            };
+            hereAndForked.run();
+            CompletableFuture.runAsync(Errand.carry(hereAndForked)).join();
+            Context.current().withValue(Context.key("user"), "u").run(look);
+            answer(reply, String.join(" ", seen));
+        });
+
+        assertThat(ask(open(InProcessChannelBuilder.forName(edge)))).isEqualTo("bound free free bound free free bound");
+    }
+
+    @Test
+    void anInterceptorsOwnTimeIsNoQueue() throws IOException {
+        var tookNanos = new AtomicLong();
+        var slow = new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                long began = System.nanoTime();
+                new CompletableFuture<String>()
+                        .completeOnTimeout("", 1, TimeUnit.SECONDS)
+                        .join();
+                tookNanos.set(System.nanoTime() - began);
+                return next.startCall(call, headers);
+            }
+        };
+        String server = serve(
+                builder -> GrpcGuard.server(builder, Position.INNER).intercept(slow),
+                (question, reply) -> answer(reply, "yes"));
+        var trailers = new AtomicReference<Metadata>();
+        Channel channel = open(InProcessChannelBuilder.forName(server)
+                .intercept(MetadataUtils.newCaptureMetadataInterceptor(new AtomicReference<>(), trailers)));
+
+        long began = System.nanoTime();
+        ask(channel);
+        long elsewhereNanos = System.nanoTime() - began - tookNanos.get();
+
+        String queued = Wire.get(Objects.requireNonNull(trailers.get()), Fields.QUEUED_US);
+        assertThat(Long.parseLong(queued)).isLessThanOrEqualTo(elsewhereNanos / 1000);
+    }
+
+    @Test
+    void aCallThatAnInterceptorStartsOutsideItsContextKeepsItsDeadline() throws IOException {
+        var elsewhere = new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                return CompletableFuture.supplyAsync(
+                                () -> next.startCall(call, headers), task -> new Thread(task).start())
+                        .join();
+            }
+        };
+        String server = serve(
+                builder -> GrpcGuard.server(builder, Position.INNER).intercept(elsewhere),
+                (question, reply) -> answer(
+                        reply,
+                        Objects.requireNonNull(Errand.current()).timeLeft().isPresent() ? "bound" : "free"));
+
+        assertThat(ask(open(InProcessChannelBuilder.forName(server)))).isEqualTo("bound");
     }
 
     @Test

@@ -29,6 +29,7 @@ final class Exchange implements AutoCloseable {
     private final HttpRequest original;
     private final Route.Trip trip;
     private volatile @Nullable TimedBody<?> body;
+    private volatile boolean uploadFailed;
 
     Exchange(Route route, HttpRequest request) throws UnansweredException {
         this.original = request;
@@ -38,6 +39,9 @@ final class Exchange implements AutoCloseable {
     /** The request with its marks, and with the earlier of its own timeout and the errand's deadline. */
     HttpRequest request() {
         HttpRequest.Builder marked = HttpRequest.newBuilder(original, (name, value) -> true);
+        original.bodyPublisher()
+                .ifPresent(
+                        upload -> marked.method(original.method(), new WatchedUpload(upload, this::onUploadFailure)));
         trip.mark(marked::setHeader);
         Optional.ofNullable(timeLeft())
                 .map(timeout -> timeout.compareTo(SHORTEST_TIMEOUT) < 0 ? SHORTEST_TIMEOUT : timeout)
@@ -72,10 +76,15 @@ final class Exchange implements AutoCloseable {
         return response;
     }
 
-    /** What to throw for a failure. One of the body's reader, such as a full disk, is no fault of the peer's. */
+    private void onUploadFailure() {
+        uploadFailed = true;
+        trip.leaveTheLimit();
+    }
+
+    /** What to throw for a failure. One of the request's publisher or the response's reader, such as a full disk, is no fault of the peer's. */
     IOException explain(IOException failure) {
         TimedBody<?> begun = body;
-        if (begun != null && begun.failedByItself()) {
+        if (uploadFailed || (begun != null && begun.failedByItself())) {
             trip.leaveTheLimit();
             return failure;
         }
@@ -97,7 +106,16 @@ final class Exchange implements AutoCloseable {
 
     /** The result completes on the errand, so that calls chained to it carry the deadline too. */
     <T> CompletableFuture<HttpResponse<T>> watch(CompletableFuture<HttpResponse<T>> sent) {
-        var result = new CompletableFuture<HttpResponse<T>>();
+        var result = new CompletableFuture<HttpResponse<T>>() {
+            // Not in a callback, which may run after a waiting handler has thrown.
+            @Override
+            public boolean cancel(boolean mayInterrupt) {
+                if (!isDone()) {
+                    trip.cancelling(HttpTimeoutException.class);
+                }
+                return super.cancel(mayInterrupt);
+            }
+        };
         Executor onErrand = errand == null ? Runnable::run : errand::run;
         sent.whenComplete((response, thrown) -> onErrand.execute(() -> settle(result, response, thrown)));
         // The JDK starts a request's own timeout afresh for each redirect and resend.

@@ -14,9 +14,12 @@ import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -178,6 +181,50 @@ class GuardedHttpClientTest {
                 assertThat(http.send(peer.get(), BodyHandlers.discarding()).statusCode())
                         .isEqualTo(429);
             }
+        }
+    }
+
+    @Test
+    void aRequestBodyThatCannotBeReadIsNotThePeersFault() throws IOException {
+        try (var peer = new Peer(exchange -> exchange.getRequestBody().readAllBytes())) {
+            var unreadable = new InputStream() {
+                @Override
+                public int read() throws IOException {
+                    throw new IOException("bad disk");
+                }
+
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    return read();
+                }
+            };
+            HttpRequest upload = HttpRequest.newBuilder(peer.get().uri())
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .POST(HttpRequest.BodyPublishers.ofInputStream(() -> unreadable))
+                    .build();
+
+            assertThatThrownBy(() -> http.send(upload, BodyHandlers.discarding()))
+                    .hasMessageContaining("bad disk")
+                    .isNotInstanceOf(UnansweredException.class);
+        }
+    }
+
+    /** Spring's read timeout cancels the call, and throws an exception of its own with no cause. */
+    @Test
+    void aFrameworksTimeoutIsTroubleOnlyAfterItCancelledAGuardedCall() throws IOException {
+        var door = new Door(Position.INNER, Clock.SYSTEM);
+        var stay = (Stay.Admitted) door.enter(Request.of(name -> null, System.nanoTime()), 0);
+        var timeout = new IllegalStateException(new HttpTimeoutException("Request cancelled"));
+        Errand.Binding binding = stay.errand().bind();
+        try (binding;
+                var silent = new Peer(exchange -> {})) {
+            CompletableFuture<?> call = http.sendAsync(silent.get(), BodyHandlers.discarding());
+            assertThat(stay.troubleBehind(timeout)).isNull();
+
+            call.cancel(true);
+
+            assertThat(stay.troubleBehind(timeout)).isEqualTo(Trouble.EXPIRED);
+            assertThat(stay.troubleBehind(new IllegalStateException("a bug"))).isNull();
         }
     }
 

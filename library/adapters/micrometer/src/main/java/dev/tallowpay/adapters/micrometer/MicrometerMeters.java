@@ -2,8 +2,10 @@ package dev.tallowpay.adapters.micrometer;
 
 import dev.tallowpay.overload.service.Meters;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
+import io.micrometer.core.instrument.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
@@ -23,6 +25,8 @@ public final class MicrometerMeters implements Meters {
 
     @Override
     public void gauge(String name, Map<String, String> tags, DoubleSupplier value) {
+        // Micrometer keeps the first gauge with an id, and ignores the others.
+        registry.removeByPreFilterId(new Meter.Id(name, Tags.of(tagsOf(tags)), null, null, Meter.Type.GAUGE));
         Gauge.builder(name, value::getAsDouble).tags(tagsOf(tags)).register(registry);
     }
 

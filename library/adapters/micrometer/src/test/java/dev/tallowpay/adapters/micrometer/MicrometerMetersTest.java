@@ -38,6 +38,19 @@ class MicrometerMetersTest {
         assertThat(calls("client", "admitted")).isEqualTo(1);
     }
 
+    @Test
+    void theGaugesFollowARouteThatIsBuiltAgain() throws UnansweredException {
+        registry.config().commonTags("application", "shop");
+        new Route("stock", () -> 0, new MicrometerMeters(registry)).leave(null);
+        var again = new Route("stock", () -> 0, new MicrometerMeters(registry));
+        again.leave(null);
+        again.leave(null);
+
+        assertThat(registry.get("tallowpay.guard.client.in.flight").gauge().value())
+                .isEqualTo(2);
+        assertThat(calls("client", "admitted")).isEqualTo(3);
+    }
+
     private double calls(String side, String decision) {
         return registry.get("tallowpay.guard." + side + ".calls")
                 .tags("name", "stock", "decision", decision)

@@ -92,6 +92,7 @@ public final class GuardFilter implements Filter {
             HintingResponse hinting, HttpServletRequest request, HttpServletResponse response, FilterChain chain)
             throws IOException, ServletException {
         hinting.mayEndUnseen(false);
+        boolean outermost = hinting.beginDispatch();
         Errand.Binding binding = hinting.stay.errand().bind();
         try (binding) {
             chain.doFilter(request, response);
@@ -99,11 +100,15 @@ public final class GuardFilter implements Filter {
                 hinting.seal();
             }
         } catch (IOException | ServletException | RuntimeException thrown) {
-            if (response.isCommitted() || !hinting.refuseFor(thrown)) {
+            if (!hinting.refuseFor(thrown)) {
                 throw thrown;
             }
             if (request.isAsyncStarted()) {
                 request.getAsyncContext().complete();
+            }
+        } finally {
+            if (outermost) {
+                hinting.endDispatch();
             }
         }
     }

@@ -3,7 +3,6 @@ package dev.tallowpay.adapters.servlet;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
-import dev.tallowpay.overload.service.UnansweredException;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletOutputStream;
@@ -12,6 +11,10 @@ import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the time to return to every 429, 503 and 504 that the application sends without one. It decides at the last
@@ -27,6 +30,8 @@ final class HintingResponse extends HttpServletResponseWrapper {
     private long writtenBytes;
     private volatile boolean hinted;
     private volatile boolean mayEndUnseen;
+    private volatile @Nullable Thread dispatcher;
+    private volatile @Nullable ErrorPage heldError;
 
     HintingResponse(ServletRequest request, HttpServletResponse response, Stay.Admitted stay) {
         super(response);
@@ -36,13 +41,49 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     /** Answers with a refusal, if that is what was thrown and it is not too late. Returns whether it did. */
     boolean refuseFor(Throwable thrown) {
-        Trouble trouble = UnansweredException.troubleBehind(thrown);
-        if (trouble == null || isCommitted()) {
+        Trouble trouble = stay.troubleBehind(thrown);
+        if (trouble == null || super.isCommitted()) {
             return false;
         }
+        heldError = null;
         HintHeaders.refuse(wrapped(), trouble, stay.unanswered());
         hinted = true;
         return true;
+    }
+
+    /**
+     * Until {@link #endDispatch}, a 500 that this thread sends is held back. A framework may send one for an exception
+     * and only then throw that, as Jersey does. Returns false if a dispatch is already under way.
+     */
+    boolean beginDispatch() {
+        if (Thread.currentThread().equals(dispatcher)) {
+            return false;
+        }
+        dispatcher = Thread.currentThread();
+        return true;
+    }
+
+    void endDispatch() {
+        dispatcher = null;
+        sendHeldError();
+    }
+
+    /** Also before anything else is done with the body, so that the container treats that as after any error. */
+    private void sendHeldError() {
+        ErrorPage held = heldError;
+        heldError = null;
+        if (held != null && !super.isCommitted()) {
+            try {
+                held.send();
+            } catch (IOException unsent) {
+                throw new UncheckedIOException(unsent);
+            }
+        }
+    }
+
+    @Override
+    public boolean isCommitted() {
+        return heldError != null || super.isCommitted();
     }
 
     /** Whether the response may end through the container's own objects, without a word to this one. */
@@ -55,11 +96,13 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     /** The head is final, or may leave now. */
     void seal() {
+        sendHeldError();
         hintFor(getStatus());
     }
 
     /** Up to this many more bytes of the body are about to be written. */
     void beforeWrite(long bytes) {
+        sendHeldError();
         writtenBytes += bytes;
         if (Trouble.ofHttpStatus(getStatus()) != null
                 && (writtenBytes >= Math.min(getBufferSize(), SURELY_BUFFERED_BYTES)
@@ -70,15 +113,32 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setStatus(int status) {
-        super.setStatus(status);
+        if (heldError != null) {
+            return;
+        }
+        super.setStatus(status == SC_INTERNAL_SERVER_ERROR ? statusOfFailure() : status);
         if (mayEndUnseen || hinted || request.getDispatcherType() == DispatcherType.FORWARD) {
             seal();
         }
     }
 
+    /**
+     * A framework may write an error of its own for an exception, as Spring's problem details do. The exception is then
+     * in the request, under a name that is the framework's.
+     */
+    private int statusOfFailure() {
+        return Collections.list(request.getAttributeNames()).stream()
+                .map(name -> request.getAttribute(name) instanceof Throwable thrown ? stay.troubleBehind(thrown) : null)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(Trouble::httpStatus)
+                .orElse(SC_INTERNAL_SERVER_ERROR);
+    }
+
     /** Every forward begins with this, and ends with the container closing the response. */
     @Override
     public void resetBuffer() {
+        sendHeldError();
         super.resetBuffer();
         writtenBytes = 0;
         seal();
@@ -142,18 +202,35 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void sendError(int status) throws IOException {
-        if (!refusesInstead(status)) {
-            hintFor(status);
-            super.sendError(status);
-        }
+        send(status, () -> super.sendError(status));
     }
 
     @Override
     public void sendError(int status, String message) throws IOException {
-        if (!refusesInstead(status)) {
-            hintFor(status);
-            super.sendError(status, message);
+        send(status, () -> super.sendError(status, message));
+    }
+
+    private void send(int status, ErrorPage page) throws IOException {
+        sendHeldError();
+        if (refusesInstead(status)) {
+            return;
         }
+        hintFor(status);
+        if (status == SC_INTERNAL_SERVER_ERROR && mayHoldError()) {
+            super.setStatus(status);
+            heldError = page;
+        } else {
+            page.send();
+        }
+    }
+
+    /** A forward, or another thread, could end the response before the dispatch does. */
+    private boolean mayHoldError() {
+        return Thread.currentThread().equals(dispatcher)
+                && !isCommitted()
+                && !request.isAsyncStarted()
+                && request.getDispatcherType() != DispatcherType.FORWARD
+                && request.getDispatcherType() != DispatcherType.INCLUDE;
     }
 
     /** A framework may make a 500 of an exception, as Spring does of one during serialisation, and leave it in the request. */
@@ -165,6 +242,12 @@ final class HintingResponse extends HttpServletResponseWrapper {
             request.removeAttribute(RequestDispatcher.ERROR_EXCEPTION);
         }
         return refused;
+    }
+
+    @Override
+    public void sendRedirect(String location) throws IOException {
+        sendHeldError();
+        super.sendRedirect(location);
     }
 
     @Override
@@ -185,6 +268,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void reset() {
+        sendHeldError();
         String share = getHeader(Fields.RETRY_SHARE);
         super.reset();
         writtenBytes = 0;
@@ -216,5 +300,9 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     private HttpServletResponse wrapped() {
         return (HttpServletResponse) getResponse();
+    }
+
+    private interface ErrorPage {
+        void send() throws IOException;
     }
 }

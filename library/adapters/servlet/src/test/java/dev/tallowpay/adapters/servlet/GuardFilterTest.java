@@ -82,6 +82,16 @@ class GuardFilterTest {
         assertBooked(get("/refused").join(), 503);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/failed/plainly", "/failed/and-threw", "/failed/and-went-on"})
+    void anApplicationsOwn500GetsItsErrorPage(String path) {
+        HttpResponse<String> response = get(path).join();
+
+        assertThat(response.statusCode()).isEqualTo(500);
+        assertThat(response.body()).contains("out of order").doesNotContain("afterthought");
+        assertThat(response.headers().map()).doesNotContainKey("Retry-After");
+    }
+
     @Test
     void alsoAfterAnAsynchronousDispatch() throws InterruptedException {
         CompletableFuture<HttpResponse<String>> response = get("/suspend");
@@ -124,6 +134,8 @@ class GuardFilterTest {
                 "/forward/busy/bare",
                 "/refused-in-task",
                 "/refused-as-500",
+                "/refused-after-500",
+                "/refused-as-problem",
                 "/refused-once-suspended",
                 "/timeout"
             })
@@ -238,6 +250,27 @@ class GuardFilterTest {
                 case "/refused-as-500" -> {
                     request.setAttribute(RequestDispatcher.ERROR_EXCEPTION, refusal);
                     response.sendError(500);
+                }
+                case "/refused-after-500" -> {
+                    response.sendError(500, "Request failed.");
+                    throw refusal;
+                }
+                case "/refused-as-problem" -> {
+                    request.setAttribute("some.framework.ERROR", new IllegalStateException(refusal));
+                    response.setStatus(500);
+                    response.getOutputStream().print("{}");
+                    response.flushBuffer();
+                }
+                case "/failed/plainly" -> response.sendError(500, "out of order");
+                case "/failed/and-threw" -> {
+                    response.sendError(500, "out of order");
+                    throw new IllegalStateException("out of order, on purpose");
+                }
+                case "/failed/and-went-on" -> {
+                    response.sendError(500, "out of order");
+                    response.setStatus(200);
+                    response.getWriter().print("afterthought");
+                    response.flushBuffer();
                 }
                 case "/refused-cacheable" -> {
                     response.setHeader("Cache-Control", "public, max-age=600");

@@ -151,6 +151,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore refused tokens from before an unfinished rotation](backup-restore-drops-old-tokens.md)
 - [`rotate token` could not finish beside a host whose only gateway was a spare](backup-rotate-blocked-by-spare.md)
 - [A rotation to a chosen key dropped the key before last](backup-second-rotation-drops-key.md)
+- [A ledger that woke from a suspension charged a replaced price](record-suspended-ledger-charges-old-price.md)
+- [`Context.fork()` kept the deadline in three cases](api-fork-still-drops-work.md)
+- [A gRPC interceptor's own time counted as a queue](api-grpc-interceptor-counts-as-queue.md)
+- [The gRPC guard failed behind an asynchronous interceptor](api-grpc-async-interceptor-breaks-guard.md)
+- [With Jersey, a refusal became a 500](api-jersey-refusal-becomes-500.md)
+- [Spring's problem details made a 500 of a refusal](api-problem-details-hide-refusal.md)
+- [Spring's read timeout gave a 500 with no hint](api-spring-read-timeout-gives-500.md)
+- [A request body that could not be read was blamed on the peer](api-upload-failure-blames-peer.md)
+- [The gauges of a rebuilt client showed the old one](api-gauges-follow-first-client.md)
+- [A redirected request repeats the first `Deadline-Ms`](api-redirect-repeats-deadline.md)
 - [Two keys with accented letters became one](clients-accented-keys-collide.md)
 - [A busy common pool lifted the deadline of a body](clients-busy-common-pool-lifts-deadline.md)
 - [A busy common pool hid answers from the Java client](clients-busy-common-pool-loses-answers.md)

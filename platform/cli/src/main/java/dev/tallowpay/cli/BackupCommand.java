@@ -32,6 +32,7 @@ final class BackupCommand implements Callable<Integer> {
                 backup.bytes(),
                 backup.fetchedBytes(),
                 backup.held().toMillis());
+        backup.unnoted().ifPresent(System.err::println);
         return ExitCode.OK;
     }
 }

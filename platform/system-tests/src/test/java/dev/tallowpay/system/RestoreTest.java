@@ -181,6 +181,23 @@ class RestoreTest extends CommandTest {
         assertThat(said).contains("0 of the 6 store nodes");
     }
 
+    @Test
+    void aBackupNeedsNoRoomInTheClustersFolder() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            // Nothing can be made under a file, as on a full disk.
+            Files.createFile(d.resolve("known-backups"));
+            Files.createFile(d.resolve("token-key-notes"));
+
+            Shell.Result backup = tallowpay("backup", "--dir", d, "--out", b);
+
+            assertThat(backup.ok()).contains("holds every write");
+            assertThat(backup.err()).contains("will not update this one");
+            assertThat(restoredKeys(b, "new")).isEqualTo(TokenKeyFiles.of(cluster.control()));
+        }
+    }
+
     /** With one group, nothing else knows of the rollback. */
     @Test
     void aBackupIsNotReplacedByOlderData() throws IOException {

@@ -37,8 +37,9 @@ public final class Backup {
      *
      * @param fetchedBytes the part that the folder did not have already
      * @param held how long credits between shards were kept waiting
+     * @param unnoted why the cluster's folder does not know of the backup, if it does not
      */
-    public record Result(Instant began, long bytes, long fetchedBytes, Duration held) {}
+    public record Result(Instant began, long bytes, long fetchedBytes, Duration held, Optional<String> unnoted) {}
 
     private final Cut cut;
     private final Blobs blobs;
@@ -56,7 +57,7 @@ public final class Backup {
         try (BackupFolder folder = BackupFolder.forWriting(out, cluster.id())) {
             AtomicLong fetchedBytes = new AtomicLong();
             Path place = out.toAbsolutePath().normalize();
-            KnownBackups.add(cluster, place);
+            Optional<String> unnoted = KnownBackups.add(cluster, place);
             List<Contents.Shard> last = lastShards(folder);
             Set<String> lastSources = last.stream().map(Contents.Shard::source).collect(Collectors.toSet());
             return Cuts.with(cluster, lastSources, cut -> {
@@ -81,7 +82,7 @@ public final class Backup {
                                             + " refuse their tokens. Copy the token.key files of a gateway's host to %s, or run 'backup' there")
                                     .formatted(out, cluster.dir()));
                 }
-                return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held());
+                return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held(), unnoted);
             });
         }
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The backups that were made from a cluster's folder. They follow its token keys, so that none brings a retired one back. */
@@ -20,11 +21,23 @@ final class KnownBackups {
 
     private KnownBackups() {}
 
-    /** Each has a note of its own, so that commands need not take turns. */
-    static void add(Cluster cluster, Path backup) throws IOException {
+    /**
+     * Each has a note of its own, so that commands need not take turns. Returns a line if that cannot be written: a full
+     * disk is no reason to go without a backup.
+     */
+    static Optional<String> add(Cluster cluster, Path backup) {
         byte[] path = backup.toString().getBytes(UTF_8);
-        Folders.create(notes(cluster));
-        Folders.replace(notes(cluster).resolve(Sha256.of(path) + SUFFIX), path);
+        Path note = notes(cluster).resolve(Sha256.of(path) + SUFFIX);
+        try {
+            if (!Files.exists(note)) {
+                Folders.create(notes(cluster));
+                Folders.replace(note, path);
+            }
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of("Until a backup can write to %s, 'rotate token' will not update this one: %s"
+                    .formatted(cluster.dir(), e.getMessage()));
+        }
     }
 
     /** Gives each the token keys that the folder has now. Returns a line for each that was out of reach. */

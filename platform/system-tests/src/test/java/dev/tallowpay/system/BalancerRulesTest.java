@@ -3,18 +3,24 @@ package dev.tallowpay.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shipped nginx configuration, in front of stand-ins that fail on cue. */
 class BalancerRulesTest {
@@ -110,6 +118,61 @@ class BalancerRulesTest {
                 assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
             }
         }
+    }
+
+    @Test
+    void aCallerWhoReconnectsIsNotTiedToOneGatewayAndOneWhoStaysIs() throws Exception {
+        List<String> gateways = List.of(gateway(answering(201, "applied")), gateway(answering(429, "refused")));
+        try (Nginx nginx = Nginx.start(dir, gateways)) {
+            Set<String> reconnecting = new HashSet<>();
+            Set<String> staying = new HashSet<>();
+            try (Socket kept = new Socket(nginx.url().getHost(), nginx.url().getPort())) {
+                for (int attempt = 0; attempt < KEYS; attempt++) {
+                    staying.add(statusLine(kept));
+                    try (Socket fresh =
+                            new Socket(nginx.url().getHost(), nginx.url().getPort())) {
+                        reconnecting.add(statusLine(fresh));
+                    }
+                }
+            }
+
+            assertThat(reconnecting).hasSize(2);
+            assertThat(staying).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "..%2F..%2F..%2Fx, 1, 1, 400, malformed_request",
+        "x, 9000, 1, 414, target_too_long",
+        "x, 1, 9000, 431, headers_too_large"
+    })
+    void whatNginxItselfRefusesIsAProblemDocument(String key, int times, int headerBytes, int status, String code)
+            throws Exception {
+        try (Nginx nginx = Nginx.start(dir, List.of(gateway(answering(200, "applied"))))) {
+            HttpResponse<String> answer = http.send(
+                    HttpRequest.newBuilder(nginx.url().resolve("/v1/keys/" + key.repeat(times) + "/close"))
+                            .header("X-Padding", "p".repeat(headerBytes))
+                            .POST(HttpRequest.BodyPublishers.noBody())
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+
+            assertThat(answer.statusCode()).isEqualTo(status);
+            assertThat(answer.headers().allValues("Content-Type")).containsExactly("application/problem+json");
+            assertThat(answer.headers().allValues("Outcome")).containsExactly("refused");
+            JsonNode problem = new ObjectMapper().readTree(answer.body());
+            assertThat(problem.path("code").asText()).isEqualTo(code);
+            assertThat(problem.path("status").asInt()).isEqualTo(status);
+        }
+    }
+
+    private static String statusLine(Socket socket) throws IOException {
+        socket.getOutputStream().write("HEAD /v1/keys/k HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+        List<String> head = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                .lines()
+                .takeWhile(line -> !line.isEmpty())
+                .toList();
+        return head.getFirst();
     }
 
     private List<String> outcomes(URI balancer, String key) throws IOException, InterruptedException {

@@ -10,9 +10,11 @@ import dev.tallowpay.overload.RetryPlan;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Exception.HeaderListSizeException;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
@@ -111,11 +113,31 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
                 connection.giveWay();
             } catch (Http2Exception broken) {
                 failed = true;
-                Frames.goAway(output().frames(), lastStreamId, broken.error());
-                connection.flush();
-                connection.abort();
+                if (broken instanceof HeaderListSizeException large
+                        && large.streamId() % 2 == 1
+                        && large.streamId() > lastStreamId
+                        && !closing) {
+                    refuseUndecoded(large.streamId());
+                } else {
+                    Frames.goAway(output().frames(), lastStreamId, broken.error());
+                    connection.flush();
+                    connection.abort();
+                }
             }
         }
+    }
+
+    /** The header table is out of step from here on, so no more is read. Requests that have come whole are still answered. */
+    private void refuseUndecoded(int id) {
+        input.discard();
+        requests().setDecoding(false);
+        Inbound request =
+                new Inbound(HttpMethod.POST.name(), "/", connection.age().arrivedAt());
+        request.spoil(Inbound.Defect.HEADERS_TOO_LARGE);
+        lastStreamId = id;
+        requests().serveWhole(id, request);
+        requests().abandonFrom(connection.all().sweep());
+        closeWhenAnswered();
     }
 
     @Override

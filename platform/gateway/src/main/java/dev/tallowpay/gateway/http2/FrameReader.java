@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http2.Http2Error.ENHANCE_YOUR_CALM;
 import static io.netty.handler.codec.http2.Http2Error.FRAME_SIZE_ERROR;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+import static io.netty.handler.codec.http2.Http2Exception.headerListSizeError;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -23,7 +24,7 @@ import java.util.Set;
  * of several, is left in the buffer until it is whole. Any fault is an error of the whole connection.
  */
 public final class FrameReader {
-    /** Above the API's own limit, so that headers a little too large get a problem document. */
+    /** Above the API's own limit, so that headers a little too large do not end their connection. */
     public static final int MAX_HEADER_BLOCK_BYTES = 32 * 1024;
 
     /** A block is looked through again whenever more of it comes, so it may not come in countless pieces. */
@@ -121,8 +122,11 @@ public final class FrameReader {
             head = head(in, end);
             check(type(head) == Http2FrameTypes.CONTINUATION && stream(in, end) == stream(in, start));
             end = endOfFrame(end, head);
-            if (++pieces > MAX_CONTINUATIONS || end - start > MAX_HEADER_BLOCK_BYTES) {
-                throw connectionError(ENHANCE_YOUR_CALM, "a header block is too large");
+            if (end - start > MAX_HEADER_BLOCK_BYTES) {
+                throw headerListSizeError(stream(in, start), ENHANCE_YOUR_CALM, true, "a header block is too large");
+            }
+            if (++pieces > MAX_CONTINUATIONS) {
+                throw connectionError(ENHANCE_YOUR_CALM, "a header block has too many pieces");
             }
         }
         return end;

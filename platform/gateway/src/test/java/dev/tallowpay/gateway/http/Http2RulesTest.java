@@ -27,6 +27,7 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -228,6 +229,19 @@ class Http2RulesTest {
         wire.write(join(frames));
 
         assertThat(goAwayError()).isEqualTo(Http2Error.ENHANCE_YOUR_CALM);
+    }
+
+    @Test
+    void aHeaderBlockTooLargeToDecodeIsRefusedLikeAnyOther() throws Exception {
+        byte[] piece = new byte[14_000];
+        wire.write(join(
+                wire.encode(Call.checkout("k")),
+                frame(HEADERS, 0, 3, piece),
+                frame(CONTINUATION, 0, 3, piece),
+                frame(CONTINUATION, END_HEADERS, 3, piece)));
+
+        assertThat(List.of(wire.read().status(), wire.read().status())).containsExactlyInAnyOrder(201, 431);
+        wire.awaitClose();
     }
 
     @Test

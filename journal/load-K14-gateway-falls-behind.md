@@ -6,7 +6,8 @@
 
 **Cause.** Even a refusal unread costs CPU, and nothing sheds what is beyond that.
 
-**Still open.** No fix was tried with this test.
+**Still open.** No fix was built. The test sends 62,000 requests a second to a gateway that runs for a twentieth of the time, which leaves one I/O thread 0.8 µs for each. A refusal unread
+[takes 2 to 2.5](woken-gateway.md), so that thread must leave over half unanswered. More threads would only move the limit. Shedding could choose who gets no answer, and bound the lag; [hanging up under load](saturated-gateway.md) was tried for that, and withdrawn.
 
 **Test.** [The script](../harness/finds/load-K14-gateway-falls-behind/run) gives one gateway a twentieth of its CPU for 10 s, at 60% of capacity, with callers
 who do not back off. That is half of what the matrix leaves it, and stands for a flood that one machine cannot send. It shows the silence, not that the lag has

@@ -7,7 +7,9 @@ a crowd.
 
 **Cause.** For two minutes after a start every mark is believed. The question for room needs no token. A crowd is guessed before any token is checked.
 
-**Still open.** No fix was tried with this test.
+**Still open.** The code was read again for a fix, and none was built. A new cluster could disbelieve marks from its first second, which would pass the script's first part. But the same two
+minutes follow every restart and silence, and there a false mark looks just like a caller whom the gateway has forgotten. Booking in spite of those, or promising more room than is claimed,
+would give up the bound of 1.2 when the callers are real. A cure needs proof that a mark is true, and a token in the greeting: both change the protocol.
 
 **Test.** [The script](../harness/finds/load-K17-stranger-takes-share/run) has a part for each, on a new cluster with one gateway.
 

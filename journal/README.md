@@ -177,6 +177,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind nginx a resent checkout got its deadline afresh](clients-nginx-restarts-deadline.md)
 - [Graceful restarts behind nginx lose checkouts](clients-nginx-rolling-restart-loses.md)
 - [nginx gave up after three dead gateways](clients-nginx-three-tries.md)
+- [A frozen gateway behind nginx kept its keys](nginx-frozen-gateway.md)
+- [Three gaps in how bad requests are answered and described](oversized-and-unreadable-requests.md)
 - [A request's own timeout did not bound its body](clients-own-timeout-skips-body.md)
 - [A cache kept a refusal](clients-refusal-cached.md)
 - [A stream that opened on a retry stayed a retry](clients-retry-mark-outlives-retry.md)

@@ -6,9 +6,10 @@
 
 **Cause.** A copy's progress is only in the leader's memory, and the source's files are never rewritten.
 
-**Still open.** No fix was tried with this test.
+**Still open.** Moved keys [now expire](K15-moved-keys-never-expire.md). No fix was tried for the other two. A new leader cannot go on with the old one's copy, because replicas lay the same data out differently ([growth](growth.md)).
+Freeing the source's disk means rewriting its journal, whose positions are stored in every index and in every later event.
 
 **Test.** [The script](../harness/finds/load-K15-growth-wastes-work/run) moves 400,000 prices twice, and kills the source's leader halfway through the second
-move. It counts shipments, and weighs the source 5 s after the first move. **The keys that never expire have no test.**
+move. It counts shipments, and weighs the source 5 s after the first move.
 
 **Runs.** One run on 4 cores: 449 shipments, and 698 with the kill. The source went from 47 to 48 MiB. The control was not run.

@@ -12,3 +12,5 @@ The failing one is given an empty parcel to try, and is first again once that ha
 **Test.** `SettlementTest.aStreamThatTheFirstRelayCannotDeliverGoesToTheNextUntilItCan`, in the store.
 
 **Cost.** Two fields, which 0.4.0 ignores. While a destination is down, each relay that has failed there tries one empty parcel for each pull. The change of relay takes the 1 s of the failed call, and 1 s more.
+
+**Runs.** At 10,000 checkouts a second, credits waited up to 0.1 s from the fifth second of the cut on.

@@ -320,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A missing MANIFEST ended every start](store-missing-manifest.md)
 - [A key retired on a restored cluster returned with the next restore](store-second-restore-revives-key.md)
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
+- [Nothing compares the replicas' contents](replicas-are-not-compared.md)
 - [A replica that was started on a full disk exited](store-start-on-full-disk.md)
 - [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)

@@ -6,7 +6,9 @@
 
 **Cause.** What cannot be refused within 50 ms of a pause's end is dropped, to keep the p99 of refusals.
 
-**Still open.** No fix was tried with this test.
+**Still open.** A build that never hangs up after a pause passed the script: 685 requests were served, 31,315 refused, and none lost. But it took 0.47 s until every connection
+had its first answer, and 0.89 s to read them all (one run on 4 cores, timed by the script's one thread). Refusals are promised within 100 ms, while a request that is caught in flight may
+end without an answer. So that would trade a promise for a hint, and it was not kept.
 
 **Test.** [The script](../harness/finds/load-K25-woken-gateway-hangs-up/run) sends 32,000 checkouts with deadlines of 10 s to a gateway that is frozen for 3 s,
 over HTTP/1.1.

@@ -36,7 +36,7 @@ class AmplificationTest {
         withinBound(load, Mishap.storm(gateways, CALM_S, random), seed);
     }
 
-    /** With so few foreign callers, the hold after a handover turns nobody away. {@link OpenAmplificationTest} has more. */
+    /** With so few foreign callers, the hold after a handover turns nobody away. */
     @ParameterizedTest
     @MethodSource("seeds")
     void holdsWhenGatewaysAreRestartedAfterAnotherFault(int seed) {
@@ -101,6 +101,18 @@ class AmplificationTest {
         Figures figures = withinBound(load, List.of(new Mishap(Kind.STALL, 160, CALM_S, CALM_S + 4)), seed);
 
         assertThat(figures.finished()).isGreaterThan(0.9);
+    }
+
+    /** Each of so many holds a small share, so chance refuses more first attempts than {@link #withinBound} allows. */
+    @ParameterizedTest
+    @EnumSource(names = {"HOLD", "DROP"})
+    void holdsWhenTheLinkOfManyLightlyUsedGatewaysIsCut(Kind kind) {
+        var cut = new Mishap(kind, 64, CALM_S, CALM_S + 4);
+
+        Figures figures = new Simulation(new Load(64, 1920, 30, 0), List.of(cut), 1).run();
+
+        assertThat(Math.max(figures.atGateways(), figures.behindGateways())).isLessThanOrEqualTo(1.2);
+        assertThat(figures.servedAfterwards()).isGreaterThan(0.95);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static dev.tallowpay.gateway.admission.Mishap.Kind.BROWNOUT;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.CRASH;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.DELAY;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.FREEZE;
-import static dev.tallowpay.gateway.admission.Mishap.Kind.HOLD;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.STALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
@@ -32,10 +31,10 @@ class OpenAmplificationTest {
                         List.of(new Mishap(DELAY, 32, 10, 14)),
                         2),
                 argumentSet(
-                        "a held link in light traffic",
-                        new Load(64, 1920, 30, 0),
-                        List.of(new Mishap(HOLD, 64, 10, 14)),
-                        1),
+                        "a freeze of 1 s in light traffic",
+                        new Load(32, 416, 30, 0),
+                        List.of(new Mishap(FREEZE, 31, 10, 11)),
+                        26),
                 argumentSet("a delay of 25 s", new Load(2, 4000, 30, 0), List.of(new Mishap(DELAY, 2, 10, 35)), 1),
                 argumentSet(
                         "some of 12 gateways are lost in a stall",

@@ -7,7 +7,20 @@
 **Cause.** A gateway with little traffic sees no silence or delay. The end of a delay is watched for only for 20 s. A hold sees at most 8 gateways. For three
 faults it is not known.
 
-**Still open.** No fix was tried with this test.
+**Partly fixed.** The least rate for a hold, 40 a second, applied to each gateway. It now applies to the row, and a gateway below it still needs 20 requests missing. The held link went from 5.058 to 1.061, and that case is now in `AmplificationTest`.
+Of 80 random faults on 4 to 64 gateways with 10 to 60 calls a second each, 24 passed the bound before and 8 after; the worst fell from 4.00 to 1.49. It was not run on real processes.
+
+**Cost.** Such fleets now have holds. In those 80, the calls of the fault that finished fell from 73 to 66%, and later first attempts that were served from 99.2 to 98.5%.
+
+| Also tried | Result |
+|---|---|
+| Light gateways also watch each other, and hold after a restart | 6 of 80, but chance gaps look like absences, and one run served only 87% afterwards. Not kept. |
+| A longer memory for a light gateway's demand | No change. Not kept. |
+| A smaller overdraft for booked retries: 24 in all and at least 6 each, or 20 and 3, for 32 and 10 | Of 100 restarts after another fault, 3 and 0 pass the bound in place of 9, and the crash after a brownout holds. But 20 and 3 takes the freeze in a stall from 1.291 to 1.345. The simulation has no hiccups, which are what the overdraft is for, and real runs were not made. Not kept. |
+
+So the breaks of 1.20 to 1.22 with foreign callers come from the overdraft: a wave of them takes it on top of a window's full spare of 175.
+
+**Still open:** delays, a freeze in which under 20 requests go missing at each gateway (1.490, which takes the held link's place in the test), and the other cases below.
 
 **Test.** [The script](../harness/finds/load-K19-simulated-amplification/run) runs `OpenAmplificationTest`, whose six cases are expected to fail, and fail the
 build once they hold. The last three come from 1,111 random storms on 2 and 12 gateways, of which 29 broke the bound. **The breaks on real processes have no

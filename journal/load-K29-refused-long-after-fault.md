@@ -6,7 +6,8 @@
 
 **Cause.** A poll cannot be told from its own retry, so only its usual rate counts as new. Without first attempts, nothing funds retries.
 
-**Still open.** No fix was tried with this test.
+**Still open; nothing was built,** because neither part can be served within the bound. Doubled polling, and the usual polling with its retries, are the same bytes at the same rate, and passing the second is 2x. The job has
+1,200 refused keys and no later organic call, so the windows after the stall have room for 200 at most. The four a second already pass outside the budget.
 
 **Test.** [The script](../harness/finds/load-K29-refused-long-after-fault/run) stalls the store for 4 s. In one part polling then doubles; in the other the
 job's last key is sent as the stall ends.

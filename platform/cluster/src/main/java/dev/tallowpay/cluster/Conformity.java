@@ -107,6 +107,16 @@ public final class Conformity {
         return List.of(membership.path(TOKEN_KEY).asText().split(" ", -1));
     }
 
+    /** As {@link #requireSupport}, for a change of shape, which may give a gateway to a host that has had no use for its token key. */
+    public void requireSupportForChange() {
+        requireSupport();
+        if (tokenKeyInDoubt() && !tokenKeysOfGateways().fit()) {
+            throw new InputException(
+                    folder.dir()
+                            + " lacks the token key that the gateways use. Copy the token.key files of a gateway's host there first");
+        }
+    }
+
     /** Whether this host uses no token key, and may have been left with an old one by release 0.4.0. */
     boolean tokenKeyInDoubt() {
         try {

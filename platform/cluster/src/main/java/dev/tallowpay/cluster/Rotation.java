@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.ReplacedKeys;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class Rotation {
                 // The same key may have been copied here again, after it came into use.
                 if (!Arrays.equals(next, folder.read(files.current()))) {
                     folder.write(files.previous(), folder.read(files.current()));
+                    noteReplaced();
                 }
                 folder.rename(files.next(), files.current());
             } else if (!Arrays.equals(next, folder.read(files.current()))) {
@@ -106,6 +108,16 @@ public final class Rotation {
             throw new ClusterException("cannot sync " + files.next(), e);
         }
         return folder.read(files.next());
+    }
+
+    private void noteReplaced() {
+        try {
+            if (files.current().equals(folder.tokenKey())) {
+                new ReplacedKeys(files.current()).add(RotatingKey.fingerprint(folder.read(files.current())));
+            }
+        } catch (IOException e) {
+            throw new ClusterException("cannot write to " + folder.dir(), e);
+        }
     }
 
     private boolean isWaiting(byte[] key) {

@@ -35,6 +35,7 @@ public final class Membership {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("keys").daemon().factory());
     private final Peer self;
+    private final ReplacedKeys replaced;
     private final TokenKeyWitness witness;
     private final PeerConsoles consoles;
     private final TokenKeyCheck check;
@@ -48,6 +49,7 @@ public final class Membership {
         tokenKeys = new KeyWatch(new RotatingKey(config.tokenKey()));
         founding = config.linkSecret().resolveSibling(FOUNDING);
         this.self = self;
+        replaced = new ReplacedKeys(config.tokenKey());
         rosters = () -> roster;
         witness = new TokenKeyWitness(config.tokenKey(), tokenKeys::prints, this::hostHasGateway, thread);
         consoles = new PeerConsoles(linkKeys, config.tls());
@@ -82,7 +84,7 @@ public final class Membership {
 
     /** For a gateway. It ends the process if the store's hosts have another token key. */
     TokenKeyCheck checkTokenKey() {
-        check.start(self, tokenKeys::prints);
+        check.start(self, tokenKeys::prints, replaced);
         return check;
     }
 
@@ -94,7 +96,10 @@ public final class Membership {
         Question question = Question.of(words);
         return self.tier() == Tier.STORE
                 ? CompletableFuture.completedFuture(
-                        (witness.admits(question.keys()) ? Opinion.SAME : Opinion.ANOTHER).bytes())
+                        (witness.admits(question.keys()) || witness.isBehind(question.replaced())
+                                        ? Opinion.SAME
+                                        : Opinion.ANOTHER)
+                                .bytes())
                 : check.relay(question).thenApply(Opinion::bytes);
     }
 

@@ -61,18 +61,29 @@ final class TokenKeyCheck {
         }
     }
 
-    /** Whether a gateway's keys are those of a group's hosts. */
-    record Question(int group, KeyPrints keys) {
+    /**
+     * Whether a gateway's keys are those of a group's hosts.
+     *
+     * @param replaced as its host's {@link ReplacedKeys} has them
+     */
+    record Question(int group, KeyPrints keys, List<String> replaced) {
         /** From the words after the command's name. */
         static Question of(List<String> words) {
             return new Question(
                     Integer.parseInt(words.getFirst()),
-                    new KeyPrints(words.get(1), words.subList(2, words.size()), ""));
+                    new KeyPrints(words.get(1), List.of(words.get(2).split(" ", -1)), words.get(3)),
+                    words.subList(4, words.size()));
         }
 
         String[] words() {
             return Stream.concat(
-                            Stream.of("membership", Integer.toString(group), keys.current()), keys.accepted().stream())
+                            Stream.of(
+                                    "membership",
+                                    Integer.toString(group),
+                                    keys.current(),
+                                    String.join(" ", keys.accepted()),
+                                    keys.outgoing()),
+                            replaced.stream())
                     .toArray(String[]::new);
         }
     }
@@ -88,7 +99,7 @@ final class TokenKeyCheck {
     }
 
     /** For a gateway. It ends the process if the store's hosts know another token key. */
-    void start(Peer self, Supplier<KeyPrints> own) {
+    void start(Peer self, Supplier<KeyPrints> own, ReplacedKeys replaced) {
         Roster roster = rosters.get();
         if (Stream.of(Tier.GATEWAY, Tier.STORE)
                 .flatMap(tier -> roster.tier(tier).stream())
@@ -96,7 +107,7 @@ final class TokenKeyCheck {
             passed = true;
             asked.complete(true);
         } else {
-            Thread.ofPlatform().name("token-key").daemon().start(() -> run(self, own));
+            Thread.ofPlatform().name("token-key").daemon().start(() -> run(self, own, replaced));
         }
     }
 
@@ -114,10 +125,10 @@ final class TokenKeyCheck {
         return CompletableFuture.supplyAsync(() -> askGroup(question, PATIENCE), Thread::startVirtualThread);
     }
 
-    private void run(Peer self, Supplier<KeyPrints> own) {
+    private void run(Peer self, Supplier<KeyPrints> own, ReplacedKeys replaced) {
         for (int turn = 0; ; turn++) {
             Roster roster = rosters.get();
-            Question question = new Question(turn % roster.shards(), own.get());
+            Question question = new Question(turn % roster.shards(), own.get(), replaced.read());
             // A group that is down must not keep the others from being asked soon.
             int round = turn / roster.shards();
             Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);

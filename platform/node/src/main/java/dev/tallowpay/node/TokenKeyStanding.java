@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * replicas hear from, until a rotation takes it away.
  *
  * @param own the fingerprint of the key that the host had then; empty in a folder that began with the cluster's key
- * @param heard the fingerprints of the keys that the gateway accepted
+ * @param heard the fingerprints of the keys that the gateway accepted, but for one that it was about to retire
  */
 public record TokenKeyStanding(String own, List<String> heard) {
     public static final TokenKeyStanding SHARED = new TokenKeyStanding("", List.of());
@@ -49,7 +49,15 @@ public record TokenKeyStanding(String own, List<String> heard) {
     boolean admits(KeyPrints gateway, KeyPrints host) {
         return vouchesFor(host)
                 ? gateway.fit(host.accepted(), host.outgoing())
-                : meanings(host).anyMatch(meant -> gateway.fit(meant.accepted(), meant.outgoing()));
+                : meanings(host).anyMatch(meant -> gateway.fit(meant.accepted(), meant.outgoing()))
+                        || hasYetToSwitch(gateway, host);
+    }
+
+    /** It still uses this host's key, in the middle of the rotation that the first gateway had finished. */
+    private boolean hasYetToSwitch(KeyPrints gateway, KeyPrints host) {
+        return gateway.current().equals(own)
+                && host.current().equals(own)
+                && gateway.accepted().stream().anyMatch(heard::contains);
     }
 
     private Stream<KeyPrints> meanings(KeyPrints host) {

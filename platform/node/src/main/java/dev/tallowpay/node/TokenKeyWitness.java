@@ -3,6 +3,7 @@ package dev.tallowpay.node;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,11 @@ final class TokenKeyWitness {
         return standing().orElseGet(() -> believe(gateway)).admits(gateway, host.get());
     }
 
+    /** Whether a rotation that this host was silent for has replaced its key, so that it has no ground to object. */
+    boolean isBehind(List<String> replaced) {
+        return vouches() && replaced.contains(host.get().current());
+    }
+
     /** Whether the host's keys are known to have been kept up with the gateways'. */
     boolean vouches() {
         return standing().filter(standing -> standing.vouchesFor(host.get())).isPresent();
@@ -39,7 +45,11 @@ final class TokenKeyWitness {
     }
 
     private TokenKeyStanding believe(KeyPrints gateway) {
-        TokenKeyStanding first = new TokenKeyStanding(host.get().current(), gateway.accepted());
+        TokenKeyStanding first = new TokenKeyStanding(
+                host.get().current(),
+                gateway.accepted().stream()
+                        .filter(key -> !key.equals(gateway.outgoing()))
+                        .toList());
         recorded = Optional.of(first);
         disk.execute(() -> {
             try {

@@ -50,6 +50,17 @@ class TokenKeyWitnessTest {
     }
 
     @Test
+    void aKeyThatTheFirstGatewayWasAboutToRetireIsNotBelieved() throws IOException {
+        TokenKeyWitness witness = witness(false);
+        witness.admits(new KeyPrints("b", List.of("a", "b"), "a"));
+
+        assertThat(witness.admits(keys("a"))).isFalse();
+        assertThat(witness.admits(keys("a", "b")))
+                .as("one that has yet to switch")
+                .isTrue();
+    }
+
+    @Test
     void aNewFolderOrOneWithAGatewayBelievesNobody() throws IOException {
         assertThat(witness(true).admits(keys("b"))).isFalse();
 

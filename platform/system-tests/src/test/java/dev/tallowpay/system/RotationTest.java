@@ -103,6 +103,8 @@ class RotationTest extends CommandTest {
 
             c.start(c.localSlots());
             Eventually.until("host c to be back", () -> c.status().getFirst().state() == NodeStatus.State.READY);
+            Cluster hostB = Cluster.open(b);
+            hostB.kill(List.of(hostB.slot("store-1")));
             cluster.control().kill(List.of(cluster.gateway(0)));
             cluster.control().start(List.of(cluster.gateway(0)));
 
@@ -133,6 +135,8 @@ class RotationTest extends CommandTest {
         Slot gateway = front.slot("gateway-0");
         assertThat(statuses(front, front.token("shopper:ann", Duration.ofHours(1))))
                 .containsOnly("200");
+
+        assertRefused("lacks the token key that the gateways use", "apply", "--dir", db);
 
         front.kill(List.of(gateway));
         copy(db.resolve("token.key"), app.resolve("token.key"));

@@ -50,7 +50,7 @@ public final class Reshaping {
                     "no node of " + cluster.dir() + " answers; 'apply' changes a running cluster, so run 'up' first");
         }
         Limits.check(cluster, topology);
-        new Conformity(cluster).requireSupport();
+        new Conformity(cluster).requireSupportForChange();
         Rehearsal.ofCertificates(cluster, topology);
         if (topology.shards() > cluster.topology().shards()) {
             Census.ofStores(cluster).requireHistory(_ -> true);

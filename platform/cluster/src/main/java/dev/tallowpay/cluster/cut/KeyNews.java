@@ -52,10 +52,12 @@ public final class KeyNews {
     /** For a backup. This host may have missed a rotation, so a key that the gateways do not accept counts as retired. Returns whether its keys are the gateways'. */
     static boolean enclose(Cluster cluster, Path backup) throws IOException {
         KeyNote note = current(cluster);
-        try {
-            own(cluster).post(note.withoutKeys());
-        } catch (IOException fullDisk) {
-            // A restore then goes by the backup's note, as it does if the folder is gone.
+        if (KnownBackups.isOwnFolder(cluster)) {
+            try {
+                own(cluster).post(note.withoutKeys());
+            } catch (IOException fullDisk) {
+                // A restore then goes by the backup's note, as it does if the folder is gone.
+            }
         }
         Set<String> retired = new TreeSet<>(note.retired());
         Conformity.GatewayKeys gateways = new Conformity(cluster).tokenKeysOfGateways();

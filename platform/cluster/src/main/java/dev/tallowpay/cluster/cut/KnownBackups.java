@@ -2,6 +2,7 @@ package dev.tallowpay.cluster.cut;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.security.auth.module.UnixSystem;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.TokenKeyFiles;
@@ -30,6 +31,9 @@ final class KnownBackups {
         Path note = notes(cluster).resolve(Sha256.of(path) + SUFFIX);
         try {
             if (!Files.exists(note)) {
+                if (!isOwnFolder(cluster)) {
+                    throw new IOException("the folder belongs to another user");
+                }
                 Folders.create(notes(cluster));
                 Folders.replace(note, path);
             }
@@ -38,6 +42,12 @@ final class KnownBackups {
             return Optional.of("Until a backup can write to %s, 'rotate token' will not update this one: %s"
                     .formatted(cluster.dir(), e.getMessage()));
         }
+    }
+
+    /** What root made in another user's folder would shut that user's commands out. */
+    static boolean isOwnFolder(Cluster cluster) throws IOException {
+        return (Integer) Files.getAttribute(cluster.dir().resolve("cluster.id"), "unix:uid")
+                == new UnixSystem().getUid();
     }
 
     /** Gives each the token keys that the folder has now. Returns a line for each that was out of reach. */

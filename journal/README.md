@@ -305,6 +305,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A folder that 0.4.0 made and never ran was said to have run](seats-upgrade-before-first-start.md)
 - [After an upgrade a gateway exited, if 0.4.0 had rotated its key](seats-upgrade-ends-rotated-gateway.md)
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
+- [A store host that was given a gateway after the upgrade served the retired token key](seats-store-host-revives-retired-key.md)
+- [A host that a rotation had skipped could keep a gateway from serving](seats-skipped-host-blocks-gateway.md)
+- [`backup` failed if the cluster's folder was full or read-only](seats-backup-needs-room-in-folder.md)
+- [A backup by root shut the cluster's own user out](seats-root-backup-breaks-rotate.md)
 - [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
 - [A ledger that is cut off from one shard keeps the outbox](shape-K35-cut-off-ledger-keeps-lease.md)
 - [A growth ended the new group's replicas with an out-of-memory error](shape-K36-growth-out-of-memory.md)

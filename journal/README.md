@@ -305,6 +305,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A folder that 0.4.0 made and never ran was said to have run](seats-upgrade-before-first-start.md)
 - [After an upgrade a gateway exited, if 0.4.0 had rotated its key](seats-upgrade-ends-rotated-gateway.md)
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
+- [A gateway on a machine with two addresses can refuse everything](seats-key-check-from-other-address.md)
+- [A rotation in a copy of the folder retires the original's key in its backups](seats-clone-poisons-backups.md)
+- [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
 - [A store host that was given a gateway after the upgrade served the retired token key](seats-store-host-revives-retired-key.md)
 - [A host that a rotation had skipped could keep a gateway from serving](seats-skipped-host-blocks-gateway.md)
 - [`backup` failed if the cluster's folder was full or read-only](seats-backup-needs-room-in-folder.md)

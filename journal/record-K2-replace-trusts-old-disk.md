@@ -33,3 +33,10 @@ B's [watermark](record-K1-only-group-rolled-back.md) is not on its data disk, an
 
 A follower applies a write up to about 100 ms after the leader has answered. So if the leader's host is lost with its watermark, and B goes back by less than that, nothing on B's host or C's knows.
 The same holds if [B's whole host goes back](record-K1-whole-hosts-rolled-back.md).
+
+## The simulation returns a second lost disk within 5 s
+
+Keeping every other one away until the faults end was tried, and not kept. Before the core could backfill a floor, 1 seed in 1,000 (963) then failed with "a replica rejoined without a committed entry".
+A survivor on an old disk was admitted, restarted before it had caught up, and was told of the loss before it had any report. It went on by its old membership, a pair with the lost replica.
+That is `replace` beside an old disk. The simulated operator stops guarding against one once its replica is admitted; the command does so until it has caught up, if the ages show it.
+If they do not, the watermark should stop a leader with that log, but that has not been run. The simulation has neither ages nor watermarks, and needs them before it can keep a disk away for good.

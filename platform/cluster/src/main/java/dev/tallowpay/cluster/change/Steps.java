@@ -61,17 +61,20 @@ final class Steps {
             Census census = new Census(cluster, consoles, awaited);
             restarted.removeIf(census::ready);
             restarted.retainAll(map.postings());
-            List<Posting> ready = map.arrivals().stream().filter(census::ready).toList();
-            Map<Posting, String> cutOff = new Routes(cluster, consoles).lacking(map, ready);
-            Predicate<Posting> usable = node -> node.spare() || (ready.contains(node) && !cutOff.containsKey(node));
-            if (!(list(map, usable) || dropLeavers(map) || beginMove(map) || awaited.isEmpty())) {
+            Predicate<Posting> ready = node -> node.spare() || census.ready(node);
+            Map<Posting, String> cutOff = new Routes(cluster, consoles)
+                    .lacking(map, due(map, ready).stream().filter(census::ready).toList());
+            if (!(list(due(map, ready.and(node -> !cutOff.containsKey(node))))
+                    || dropLeavers(map)
+                    || beginMove(map)
+                    || awaited.isEmpty())) {
                 waitFor(awaited, census, cutOff.values());
                 directory.refresh();
             }
         }
     }
 
-    private boolean list(ClusterMap map, Predicate<Posting> ready) {
+    private static List<Posting> due(ClusterMap map, Predicate<Posting> ready) {
         List<Posting> due = new ArrayList<>();
         for (boolean stores : List.of(false, true)) {
             // Together, so that indexes have no gaps and callers divide the tiers anew only once.
@@ -86,6 +89,10 @@ final class Steps {
                 .filter(node -> map.inForce(node).isPresent())
                 .filter(ready)
                 .forEach(due::add);
+        return due;
+    }
+
+    private boolean list(List<Posting> due) {
         if (due.isEmpty()) {
             return false;
         }

@@ -68,6 +68,9 @@ final class ClusterDir {
     }
 
     Topology topology(Optional<String> named) {
+        if (named.isEmpty() && exists()) {
+            open().requireEditToUndoNothing();
+        }
         Topology topology = named.map(Topology::load)
                 .orElseGet(() -> exists() ? Cluster.wantedTopology(dir) : Topology.load("small"));
         if (!exists() || !open().intendedTopology().hosts().equals(topology.hosts())) {

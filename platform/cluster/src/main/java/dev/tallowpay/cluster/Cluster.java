@@ -65,7 +65,7 @@ public final class Cluster {
 
     /** What the folder's topology.yaml says now, which may not be in force yet. */
     public static Topology wantedTopology(Path dir) {
-        return new Folder(dir).wantedTopology();
+        return new Folder(dir).topologyEdit().wanted();
     }
 
     public static Cluster open(Path dir) {
@@ -167,6 +167,16 @@ public final class Cluster {
     /** Whether topology.yaml says something else than is in force. */
     public boolean topologyEdited() {
         return folder.topologyEdited();
+    }
+
+    /** Throws if topology.yaml was edited from a shape that the cluster has left, and would bring part of that back. */
+    public void requireEditToUndoNothing() {
+        List<String> undone = folder.topologyEdit().undone();
+        if (!undone.isEmpty()) {
+            throw new InputException(("%1$s is older than a change that other hosts have made, and would undo it: %2$s."
+                            + " Edit a copy of the file from a host that made the change. To undo it, add --topology %1$s")
+                    .formatted(folder.topologyFile(), String.join(", ", undone)));
+        }
     }
 
     /** Every slot on every host, spares included. */

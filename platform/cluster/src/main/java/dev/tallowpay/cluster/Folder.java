@@ -154,9 +154,10 @@ record Folder(Path dir) {
         return Topology.load((Files.exists(appliedTopology()) ? appliedTopology() : topologyFile()).toString());
     }
 
-    /** A file that has not been edited does not undo the changes that this machine has only heard of. */
-    Topology wantedTopology() {
-        return topologyEdited() ? Topology.load(topologyFile().toString()) : layout().intendedTopology();
+    TopologyEdit topologyEdit() {
+        Topology before = settings();
+        return new TopologyEdit(
+                before, topologyEdited() ? Topology.load(topologyFile().toString()) : before, layout().map());
     }
 
     boolean topologyEdited() {

@@ -286,6 +286,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A copy that runs on other hosts is taken for the original](seats-copy-on-other-hosts.md)
 - [`apply` put nodes in service that their callers could not reach](apply-lists-unreachable-nodes.md)
 - [Votes on the map that are forgotten, or overruled](map-votes-forgotten-or-overruled.md)
+- [Killing each command at each of its steps](seats-commands-killed-at-each-step.md)
+- [An edit of a left-out host's topology.yaml undid an earlier apply](stale-topology-undoes-apply.md)
 - [An edit of `base_port` on one stopped host made other hosts' nodes exit](seats-edit-on-one-host-stops-others.md)
 - [A stopped folder took the map of its running copy](seats-folder-takes-map-of-its-copy.md)
 - [An interrupted `replace` could not be repeated](seats-interrupted-replace-cannot-be-repeated.md)

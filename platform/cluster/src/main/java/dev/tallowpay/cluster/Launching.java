@@ -57,8 +57,10 @@ final class Launching {
         }
     }
 
-    /** Another command's draft may be gone in a moment. */
+    /** Another command's draft may be gone in a moment, and no node depends on a file that its user cannot read. */
     private static boolean isLasting(Path file) {
-        return Files.isRegularFile(file) && !file.toString().endsWith(".draft");
+        return Files.isRegularFile(file)
+                && Files.isReadable(file)
+                && !file.toString().endsWith(".draft");
     }
 }

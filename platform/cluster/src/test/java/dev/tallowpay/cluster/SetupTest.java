@@ -2,6 +2,7 @@ package dev.tallowpay.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
@@ -14,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,6 +194,15 @@ class SetupTest {
         assertThatThrownBy(() -> Cluster.init(mounted.dir(), Topology.load("small")))
                 .hasMessageContaining("cannot be moved to 2");
         assertThatThrownBy(() -> Cluster.init(handedOut.dir(), six)).hasMessageContaining("cannot be moved to 2");
+    }
+
+    @Test
+    void aStrayFileThatCannotBeReadStopsNoLaunch() throws IOException {
+        Cluster cluster = Cluster.init(dir, Topology.load("tiny"));
+        Path stray = Files.setPosixFilePermissions(Files.createFile(dir.resolve("token.key.bak")), Set.of());
+        assumeFalse(Files.isReadable(stray), "this user can read every file");
+
+        assertThat(Launches.prepare(cluster)).hasSize(3);
     }
 
     @Test

@@ -301,6 +301,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rotation passed a silent store host, and the gateway could not restart](seats-rotate-skips-silent-store-host.md)
 - [`run` refused a machine's second container](seats-second-container-refused.md)
 - [A stopped cluster's replicas could all be moved at once](seats-stopped-move-empties-shard.md)
+- [An unreadable file in the folder stopped every cold start](seats-stray-file-stops-cold-start.md)
 - [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
 - [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
 - [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)

@@ -6,7 +6,8 @@
 
 **Cause.** Most likely the hold after a silence, which has no room for a pause's backlog.
 
-**Still open.** No fix was tried with this test.
+**Still open.** No fix was tried. A lead, from the code alone: the example sends 200 a second, so a pause makes 50 calls late, and a window of 1,000 has room for them. But `Allowance` lends
+only one second's room, which at that rate is none. Lending over the widened window is the next thing to try.
 
 **Test.** [The script](../harness/finds/load-K20-adapters-refuse-after-pauses/run) runs the gRPC example's check, and stops the callers and all but the last
 service for 250 ms every 3 s, also while recovery is judged.

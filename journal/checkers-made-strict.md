@@ -14,8 +14,10 @@
 | A slow close was unproven in a void run. | It fails the run, as it first did. |
 | A later fault could put off the 10 s of proof for as long as it liked. | They must begin within 15 s. If only a later fault stands in the way, `recovery` is `not_run` and the run is void. |
 
-The last was never stricter than this. No system could prove its recovery in `flapping-link`, whose six faults left no 10 s between them, so its second three now begin
-at 27 s and not at 22 s. Each three are over within 15 s of their first.
+The last was never stricter than this. No system can prove its recovery in `flapping-link`, whose six faults leave no 10 s between them, so it is void at best.
+Moving its second three by 5 s would let it pass. An independent check called that weaker, and it was taken back.
+
+That check also found the row of `waiting.py` weaker than the first, which required 99% of all deadlines over 11 s to be served. Those that do not cover the queue are refused by design.
 
 **Tests.** Three cases of `TimedRunTest` failed before the change: a node that came and went, a proof that is put off, and a slow close in a void run.
 

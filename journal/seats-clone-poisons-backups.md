@@ -6,4 +6,10 @@
 
 **Cause.** The copy has the same id and the same `known-backups/`, and `LatestKeys` takes every retirement under that id, however old.
 
-**Still open.** No fix has been tried. A later note that holds the key, confirmed by running gateways, could outweigh it. `harness/finds/seats-clone-poisons-backups/run` shows it.
+**Fix.** A note names its author by cluster, host, inode and path, and a backup names the author that took it. Only that author's notes count by themselves, and only it rewrites the keys in `backup.json`.
+A copy's note [makes the operator choose](seats-trial-key-replaces-real-key.md), until the original takes a backup at which a gateway of every host answers with exactly its keys.
+A later backup alone is not enough: it may come from a host that missed the retirement.
+
+**Test.** `RestoreTest.aRotationInACopyOfTheFolderNeverReplacesTheOriginalsKey`, which failed before. The script is unchanged.
+
+**Cost.** A folder that was moved and then rotated is taken for a possible copy until its next backup. A block-level clone of a machine has the same author, so its rotation counts for any backup folder that it shares with the original, until the original's next backup.

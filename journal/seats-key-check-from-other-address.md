@@ -6,4 +6,9 @@
 
 **Cause.** Links leave from the node's own address, but the consoles that `TokenKeyCheck` asks through do not, so its key is never confirmed.
 
-**Still open.** No fix has been tried. `ConsoleClient` could bind that address, as `Links` does. `harness/finds/seats-key-check-from-other-address/run` shows it.
+**Fix.** A node's consoles leave from its own address. Links, `Reach` and consoles now share that rule, in `Peer.sourceFor`. `SlotWatch` had the same fault and uses the same consoles.
+While its key is unconfirmed, a gateway's line in `status` has `refusing=` and the reason.
+
+**Test.** `RotationTest.aGatewayAsksFromItsOwnAddressAndSaysWhyItRefusesMeanwhile`, which saw 127.0.0.1 before.
+
+**Cost.** None. An operator's commands still leave from the address that the kernel chooses.

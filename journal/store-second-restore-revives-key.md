@@ -9,11 +9,11 @@ The same happened with a backup of 0.4.0, with an old copy whose two folders wer
 
 **Fix.** `rotate token` and `backup` leave a `KeyNote`: the keys held, and the fingerprints of those retired. It goes to the folder's own backups, to every backup that the cluster descends from, and, without the keys, to the user's state directory, where the cluster's id finds it.
 `backup` also counts a key as retired if no running gateway accepts it. A restore takes the newest keys, leaves out every retired one, and makes a new key if none is left.
-A restored cluster's notes lapse when the original takes a backup or rotates, so a trial does not change the real backup for good. That was the earlier objection to such notes.
+At first a restored cluster's notes outranked the original's, which [let a trial replace the real key](seats-trial-key-replaces-real-key.md). Now the operator chooses.
 
 **What no restore can know.** Take a copy that left before the retirement, and restore it where neither the cluster's folder, nor the backup that it was copied from, nor that user's state directory is. Every byte that the restore can read is the same as if the key had never been retired, and then its tokens are promised to work.
 The same holds for a retirement that 0.4.0 made, which wrote nothing down, until this release has run `backup` or `rotate` there. So `restore` prints where its keys came from.
 
-**Tests.** Four in `RestoreTest`, which all failed before: `aKeyThatARestoredClusterRetired…`, `aRetirementReachesTheBackupsOfAllForebears`, `anOldCopyThatNamesNoFolder…` and `aBackupFromAHostThatMissedARotation…`.
+**Tests.** Four in `RestoreTest`, which all failed before: `aRotationOnARestoredCluster…`, `aRetirementReachesTheBackupsOfAllForebears`, `anOldCopyThatNamesNoFolder…` and `aBackupFromAHostThatMissedARotation…`.
 
-**Cost.** Small files in backups and in `~/.local/state/tallowpay`. A rotation on a trial restore counts until the next backup. Which cluster spoke last goes by the machines' clocks.
+**Cost.** Small files in backups and in `~/.local/state/tallowpay`. Which cluster spoke last goes by the machines' clocks.

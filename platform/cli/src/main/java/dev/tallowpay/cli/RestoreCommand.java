@@ -24,9 +24,15 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--host", paramLabel = "H", description = "Restores only this host's share. Run it on every host.")
     private Optional<String> host = Optional.empty();
 
+    @Option(
+            names = "--token-keys",
+            paramLabel = "K",
+            description = "Chooses among the token keys that a refused restore has listed.")
+    private Optional<String> tokenKeys = Optional.empty();
+
     @Override
     public Integer call() throws IOException {
-        Restore.Result restored = Restore.run(from, dir, host);
+        Restore.Result restored = Restore.run(from, dir, host, tokenKeys);
         System.out.printf(
                 "Restored %s as of %s. Start it with 'up'.%n"
                         + "Later writes are forgotten, acknowledged or not, and their keys are open again: a caller who"

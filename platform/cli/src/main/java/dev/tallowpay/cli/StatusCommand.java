@@ -47,9 +47,9 @@ final class StatusCommand implements Runnable {
             System.out.println("A change of shape is under way; 'apply' on every host finishes it.");
         }
         ClusterDir.noteEdits(cluster);
-        new Conformity(cluster)
-                .differences()
-                .forEach(difference -> System.err.println("Unlike this folder, " + difference));
+        Conformity conformity = new Conformity(cluster);
+        conformity.missedRetirements().forEach(System.err::println);
+        conformity.differences().forEach(difference -> System.err.println("Unlike this folder, " + difference));
     }
 
     private static String details(JsonNode facts) {

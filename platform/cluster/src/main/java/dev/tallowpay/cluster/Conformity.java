@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.files.RotatingKey;
 import dev.tallowpay.node.KeyPrints;
 import dev.tallowpay.node.Terms;
-import dev.tallowpay.node.TokenKeyStanding;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,26 +74,63 @@ public final class Conformity {
      *
      * @param accepted the fingerprints of the keys that any of them accepts
      * @param fit false if some answer, and the folder's keys could serve beside none
+     * @param same whether every host's gateway answered, and accepts exactly the folder's keys
      */
-    public record GatewayKeys(Set<String> accepted, boolean fit) {}
+    public record GatewayKeys(Set<String> accepted, boolean fit, boolean same) {}
 
     public GatewayKeys tokenKeysOfGateways() {
+        List<Slot> gateways = gatewayWitnesses();
+        Collection<JsonNode> answers = memberships(gateways).values();
+        List<String> own = tokenKeys().accepted();
+        return new GatewayKeys(
+                answers.stream().flatMap(answer -> tokenKeysIn(answer).stream()).collect(Collectors.toSet()),
+                answers.isEmpty() || answers.stream().anyMatch(this::tokenKeysFit),
+                !answers.isEmpty()
+                        && answers.size() == gateways.size()
+                        && answers.stream()
+                                .allMatch(answer -> tokenKeysIn(answer).equals(own)));
+    }
+
+    /** One line for each host whose gateways have an old token key that this folder has retired. */
+    public List<String> missedRetirements() {
+        return memberships(gatewayWitnesses()).entrySet().stream()
+                .filter(answer -> hasMissedRetirement(answer.getValue()))
+                .map(answer ->
+                        "%s on host %s still accepts a token key that was retired here; run 'rotate token --retire' there"
+                                .formatted(
+                                        answer.getKey().name(),
+                                        answer.getKey().host().name()))
+                .sorted()
+                .toList();
+    }
+
+    private boolean hasMissedRetirement(JsonNode membership) {
+        String outgoing = membership.path(TOKEN_KEY + ".previous").asText();
+        return !outgoing.isEmpty()
+                && tokenKeysFit(membership)
+                && !tokenKeys().accepted().contains(outgoing);
+    }
+
+    private List<Slot> gatewayWitnesses() {
+        return witnesses().stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
+    }
+
+    /** Of those that answer. */
+    private Map<Slot, JsonNode> memberships(List<Slot> slots) {
+        if (slots.isEmpty()) {
+            return Map.of();
+        }
         Consoles consoles = new Consoles(cluster);
-        List<Slot> gateways =
-                witnesses().stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
-        List<JsonNode> answers = Consoles.each(gateways, gateway -> {
+        return Consoles.each(slots, slot -> {
                     try {
-                        return Stream.of(consoles.ask(gateway, PATIENCE, "membership"));
+                        return Stream.of(Map.entry(slot, consoles.ask(slot, PATIENCE, "membership")));
                     } catch (IOException silent) {
-                        return Stream.<JsonNode>empty();
+                        return Stream.<Map.Entry<Slot, JsonNode>>empty();
                     }
                 })
                 .stream()
                 .flatMap(answer -> answer)
-                .toList();
-        return new GatewayKeys(
-                answers.stream().flatMap(answer -> tokenKeysIn(answer).stream()).collect(Collectors.toSet()),
-                answers.isEmpty() || answers.stream().anyMatch(this::tokenKeysFit));
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private boolean tokenKeysFit(JsonNode membership) {
@@ -119,14 +156,8 @@ public final class Conformity {
 
     /** Whether this host uses no token key, and may have been left with an old one by release 0.4.0. */
     boolean tokenKeyInDoubt() {
-        try {
-            return cluster.localSlots().stream().noneMatch(slot -> slot.tier() == Tier.GATEWAY)
-                    && TokenKeyStanding.read(folder.tokenKey())
-                            .filter(standing -> standing.vouchesFor(tokenKeys()))
-                            .isEmpty();
-        } catch (IOException e) {
-            throw new ClusterException("cannot read " + folder.dir(), e);
-        }
+        return cluster.localSlots().stream().noneMatch(slot -> slot.tier() == Tier.GATEWAY)
+                && !Secrets.isTokenKeyVouchedFor(folder);
     }
 
     private List<Finding> findings() {

@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.KeyPrints;
 import dev.tallowpay.node.TokenKeyStanding;
 import dev.tallowpay.overload.Hmac;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /** The token key, the link key and the salt. */
 final class Secrets {
@@ -35,6 +37,16 @@ final class Secrets {
             TokenKeyStanding.SHARED.write(folder.tokenKey());
         } catch (IOException e) {
             throw new ClusterException("cannot write to " + folder.dir(), e);
+        }
+    }
+
+    /** Whether a host without a gateway is known to have kept up with the gateways' token key. */
+    static boolean isTokenKeyVouchedFor(Folder folder) {
+        try {
+            Optional<TokenKeyStanding> standing = TokenKeyStanding.read(folder.tokenKey());
+            return standing.isPresent() && standing.get().vouchesFor(KeyPrints.of(new RotatingKey(folder.tokenKey())));
+        } catch (IOException e) {
+            throw new InputException("cannot use a key: " + e.getMessage());
         }
     }
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -74,6 +75,14 @@ public final class Seeding implements AutoCloseable {
 
     public Cluster cluster() {
         return cluster;
+    }
+
+    /** A restore that has no key to give leaves the folder's own, which an interrupted one may have put there. */
+    public void dropTokenKeys(Set<String> retired) throws IOException {
+        TokenKeyFiles.of(cluster)
+                .without(retired)
+                .orElseGet(TokenKeyFiles::fresh)
+                .writeTo(folder);
     }
 
     public List<Slot> stores() {

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ final class Setup {
             }
             StoreSeats.clusterId(folder);
             if (topology.tls() && isTurnedOnAtEachHost(folder, topology)) {
+                requireSharedSeed(folder, map, topology);
                 Certificates.provide(folder, topology, Secrets.authoritySeed(folder));
             } else if (topology.tls()) {
                 Certificates.provide(folder, topology);
@@ -57,6 +59,23 @@ final class Setup {
         return topology.hosts().size() > 1
                 && folder.initialised()
                 && !folder.settings().tls();
+    }
+
+    /** Release 0.4.0 rotated the token key on the gateways' hosts alone, and an old one would give another authority. */
+    private static void requireSharedSeed(Folder folder, ClusterMap map, Topology topology) {
+        boolean withoutGateway = folder.host()
+                .filter(host -> new Layout(map, topology)
+                        .slots().stream()
+                                .noneMatch(slot -> slot.tier() == Tier.GATEWAY
+                                        && slot.host().name().equals(host)))
+                .isPresent();
+        if (withoutGateway
+                && !Files.exists(folder.authority().certificate())
+                && !Secrets.isTokenKeyVouchedFor(folder)) {
+            throw new InputException(
+                    folder.dir()
+                            + " may lack the gateways' token key, from which each host makes the certificate authority. Turn tls on with 'init' on a gateway's host first, and copy its tls/ here");
+        }
     }
 
     /** Whether no command has made a cluster of this folder. It may have the user's own topology.yaml and keys. */

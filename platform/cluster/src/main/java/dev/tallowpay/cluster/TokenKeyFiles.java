@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.RotatingKey;
 import java.io.IOException;
@@ -25,6 +27,11 @@ public record TokenKeyFiles(Map<String, String> byName) {
 
     public static TokenKeyFiles of(Cluster cluster) throws IOException {
         return read(new Folder(cluster.dir()));
+    }
+
+    static TokenKeyFiles fresh() {
+        return new TokenKeyFiles(Map.of(
+                IN_USE, Base64.getEncoder().encodeToString(Secrets.random().getBytes(UTF_8))));
     }
 
     /** What is left of that cluster in this folder, which a disaster may have taken or spoilt. */

@@ -95,6 +95,31 @@ class SetupTest {
                 .isNotEqualTo(ours.getPublicKey());
     }
 
+    /** The store's folder is as release 0.4.0 left it after a rotation that it had no part in. */
+    @Test
+    void aHostWhoseTokenKeyMayBeOldMakesNoAuthorityOfItsOwn() throws IOException, GeneralSecurityException {
+        String text = """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: %s, hosts: {
+                  app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
+                """;
+        Path app = Cluster.init(dir.resolve("app"), topology(text.formatted(false)))
+                .dir();
+        Path db = dir.resolve("db");
+        Files.delete(app.resolve("token-key-standing"));
+        Folders.copy(app, db);
+        new Folder(app).setHost("app");
+        new Folder(db).setHost("db");
+        Files.writeString(app.resolve("token.key"), "n".repeat(64));
+        Topology secure = topology(text.formatted(true));
+        X509Certificate authority = certificate(Cluster.init(app, secure).authorityFile());
+
+        assertThatThrownBy(() -> Cluster.init(db, secure)).hasMessageContaining("copy its tls/");
+
+        Folders.copy(app.resolve("tls"), db.resolve("tls"));
+        Cluster.init(db, secure);
+        certificate(db.resolve("tls/node.pem")).verify(authority.getPublicKey());
+    }
+
     @Test
     void statelessTiersMayGrowButShardsMayNot() throws IOException {
         Topology tiny = Topology.load("tiny");

@@ -20,11 +20,13 @@ final class Health {
     private final Node node;
     private final Role role;
     private final MapFollower map;
+    private final Membership membership;
     private final Shedding shedding;
     private final String folder = FolderMark.of(Path.of("."));
     private boolean draining;
 
-    Health(Node node, Role role, MapFollower map) {
+    Health(Node node, Role role, MapFollower map, Membership membership) {
+        this.membership = membership;
         this.map = map;
         this.node = node;
         this.role = role;
@@ -60,6 +62,9 @@ final class Health {
         facts.put("pid", ProcessHandle.current().pid());
         facts.put(FolderMark.FACT, folder);
         facts.put("state", state());
+        if (membership.awaitsConfirmation()) {
+            facts.put("refusing", "until two replicas of a store group confirm the token key");
+        }
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
         facts.put("map", map.versionInUse());
         if (node.self().tier() == Tier.GATEWAY) {

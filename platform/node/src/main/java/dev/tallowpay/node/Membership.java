@@ -52,7 +52,7 @@ public final class Membership {
         replaced = new ReplacedKeys(config.tokenKey());
         rosters = () -> roster;
         witness = new TokenKeyWitness(config.tokenKey(), tokenKeys::prints, this::hostHasGateway, thread);
-        consoles = new PeerConsoles(linkKeys, config.tls());
+        consoles = new PeerConsoles(self, linkKeys, config.tls());
         check = new TokenKeyCheck(() -> rosters.get(), consoles);
     }
 
@@ -86,6 +86,11 @@ public final class Membership {
     TokenKeyCheck checkTokenKey() {
         check.start(self, tokenKeys::prints, replaced);
         return check;
+    }
+
+    /** Whether this is a gateway that refuses every request, because its {@link TokenKeyCheck} has had no answer. */
+    boolean awaitsConfirmation() {
+        return self.tier() == Tier.GATEWAY && !check.passed();
     }
 
     /** The console's command. With more words it is a gateway's {@link TokenKeyCheck}. */

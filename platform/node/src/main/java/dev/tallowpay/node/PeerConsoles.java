@@ -13,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's way to the consoles of others. It blocks, so it is not for the loop. */
 final class PeerConsoles {
+    private final Peer self;
     private final Supplier<List<byte[]>> linkKeys;
     private final NodeConfig.@Nullable Tls tls;
     private @Nullable SSLContext context;
 
-    PeerConsoles(Supplier<List<byte[]>> linkKeys, NodeConfig.@Nullable Tls tls) {
+    PeerConsoles(Peer self, Supplier<List<byte[]>> linkKeys, NodeConfig.@Nullable Tls tls) {
+        this.self = self;
         this.linkKeys = linkKeys;
         this.tls = tls;
     }
 
     byte[] ask(Peer node, Duration patience, String... words) throws IOException {
-        try (ConsoleClient console = ConsoleClient.connect(node, linkKeys.get(), context(), patience)) {
+        try (ConsoleClient console =
+                ConsoleClient.connect(self.sourceFor(node.address()), node, linkKeys.get(), context(), patience)) {
             return console.ask(words);
         }
     }

@@ -1,7 +1,7 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.rpc.Peer;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -18,7 +18,7 @@ final class Reach {
     private Reach() {}
 
     /** @param targets each an address, a colon and a port */
-    static CompletableFuture<byte[]> answer(InetAddress own, List<String> targets) {
+    static CompletableFuture<byte[]> answer(Peer own, List<String> targets) {
         return CompletableFuture.supplyAsync(
                 () -> JsonLine.of(Map.of(
                         "unreached",
@@ -31,12 +31,11 @@ final class Reach {
                 Thread.ofPlatform().name("reach").daemon()::start);
     }
 
-    private static boolean connects(InetAddress own, String target) {
+    private static boolean connects(Peer own, String target) {
         int colon = target.lastIndexOf(':');
         var address = new InetSocketAddress(target.substring(0, colon), Integer.parseInt(target.substring(colon + 1)));
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-            // From where a link would come, since firewalls go by that.
-            socket.bind(own.getClass().isInstance(address.getAddress()) ? new InetSocketAddress(own, 0) : null);
+            socket.bind(own.sourceFor(address));
             socket.connect(address, PATIENCE_MILLIS);
             return true;
         } catch (IOException unreached) {

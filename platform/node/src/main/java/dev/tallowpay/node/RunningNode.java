@@ -92,13 +92,13 @@ final class RunningNode {
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
                 .join();
-        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map), rpc.loop())
+        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map, membership), rpc.loop())
                 .join();
         rpc.onCommand(words -> switch (words.getFirst()) {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));
             case "map" -> map.answer(rpc, words.subList(1, words.size()));
             case "vote" -> map.vote(words.subList(1, words.size()));
-            case "reach" -> Reach.answer(self.address().getAddress(), words.subList(1, words.size()));
+            case "reach" -> Reach.answer(self, words.subList(1, words.size()));
             case "membership" -> membership.answer(words.subList(1, words.size()));
             default -> role.console().answer(words);
         });

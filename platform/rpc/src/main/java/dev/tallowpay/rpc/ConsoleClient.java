@@ -34,9 +34,16 @@ public final class ConsoleClient implements AutoCloseable {
     /** The node may be silent for as long as {@code patience}, now and in later commands. */
     public static ConsoleClient connect(Peer peer, List<byte[]> keys, @Nullable SSLContext tls, Duration patience)
             throws IOException {
+        return connect(null, peer, keys, tls, patience);
+    }
+
+    /** Leaves from that address, or with null from the one that the kernel chooses. */
+    public static ConsoleClient connect(
+            @Nullable InetSocketAddress from, Peer peer, List<byte[]> keys, @Nullable SSLContext tls, Duration patience)
+            throws IOException {
         ConsoleClient client = new ConsoleClient(peer);
         try {
-            client.dial(tls, (int) patience.toMillis());
+            client.dial(from, tls, (int) patience.toMillis());
             client.shakeHands(new Handshake(new Credentials(keys, "")));
             return client;
         } catch (IOException e) {
@@ -60,8 +67,12 @@ public final class ConsoleClient implements AutoCloseable {
         socket.close();
     }
 
-    private void dial(@Nullable SSLContext tls, int patienceMillis) throws IOException {
+    private void dial(@Nullable InetSocketAddress from, @Nullable SSLContext tls, int patienceMillis)
+            throws IOException {
         InetSocketAddress address = peer.address();
+        if (from != null) {
+            socket.bind(from);
+        }
         socket.connect(address, patienceMillis);
         socket.setSoTimeout(patienceMillis);
         socket.setTcpNoDelay(true);

@@ -1,7 +1,6 @@
 package dev.tallowpay.rpc;
 
 import io.netty.channel.epoll.EpollSocketChannel;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,10 +113,7 @@ final class Links {
         channel.config().setTcpNoDelay(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
         channel.config().setIpBindAddressNoPort(true);
-        InetAddress own = settings.self().address().getAddress();
-        // It cannot reach the other family of addresses, for which the kernel chooses.
-        boolean sameFamily = own.getClass().isInstance(link.peer().address().getAddress());
-        InetSocketAddress from = sameFamily ? new InetSocketAddress(own, 0) : null;
+        InetSocketAddress from = settings.self().sourceFor(link.peer().address());
         var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer, maps);
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.client());

@@ -1,6 +1,7 @@
 package dev.tallowpay.rpc;
 
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One slot of the cluster. Its process may come and go; the slot and its address stay.
@@ -19,6 +20,14 @@ public record Peer(Tier tier, int index, InetSocketAddress address) {
 
     public boolean isOnLoopback() {
         return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    }
+
+    /**
+     * What this node binds to dial that address, since firewalls go by it. Null for the other family of addresses, which
+     * its own cannot reach, so that the kernel chooses.
+     */
+    public @Nullable InetSocketAddress sourceFor(InetSocketAddress target) {
+        return address.getAddress().getClass().isInstance(target.getAddress()) ? machine() : null;
     }
 
     /** Equal for the nodes of one machine. */

@@ -13,6 +13,8 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -79,22 +81,64 @@ class RestoreTest extends CommandTest {
     }
 
     @Test
-    void aKeyThatARestoredClusterRetiredStaysRetiredUnlessTheOriginalLivesOn() throws IOException {
+    void aRotationOnARestoredClusterIsTheOperatorsChoiceUntilTheOriginalTakesABackup() throws IOException {
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");
         try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            TokenKeyFiles original = TokenKeyFiles.of(cluster.control());
             asUser("ann", "backup", "--dir", d, "--out", b);
             asUser("ann", "restore", "--from", b, "--dir", dir.resolve("heir"));
             TokenKeyFiles latest = rotated("ann", "heir");
             Folders.delete(dir.resolve("heir"));
 
-            assertThat(restoredKeys("bob", b, "again")).isEqualTo(latest);
+            assertThat(chosenKeys("bob", b, "d", "after-a-trial")).isEqualTo(original);
+            assertThat(chosenKeys("bob", b, "heir", "again")).isEqualTo(latest);
             TokenKeyFiles later = rotated("bob", "again");
-            assertThat(restoredKeys("eve", b, "third")).isEqualTo(later);
+            assertThat(chosenKeys("eve", b, "again", "third")).isEqualTo(later);
 
             asUser("ann", "backup", "--dir", d, "--out", b);
-            assertThat(restoredKeys("ann", b, "after-trials")).isEqualTo(TokenKeyFiles.of(cluster.control()));
+            assertThat(restoredKeys("ann", b, "after-trials")).isEqualTo(original);
         }
+    }
+
+    @Test
+    void aRotationInACopyOfTheFolderNeverReplacesTheOriginalsKey() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            TokenKeyFiles original = TokenKeyFiles.of(cluster.control());
+            asUser("ann", "backup", "--dir", d, "--out", b);
+            cluster.control().down();
+            copy(d, dir.resolve("clone"));
+            TokenKeyFiles clones = rotated("ann", "clone");
+            Folders.delete(dir.resolve("clone"));
+
+            assertThat(chosenKeys("ann", b, "d", "original")).isEqualTo(original);
+            assertThat(chosenKeys("ann", b, "clone", "moved")).isEqualTo(clones);
+
+            cluster.control().up();
+            asUser("ann", "backup", "--dir", d, "--out", b);
+            assertThat(restoredKeys("ann", b, "later")).isEqualTo(original);
+        }
+    }
+
+    /** Each host's folder is put at the one path in turn. */
+    @Test
+    void aHostWithTheSamePathDoesNotEraseWordOfARetirement() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        asUser("ann", "rotate", "--dir", d, "token");
+        copy(d, dir.resolve("other"));
+        asUser("ann", "rotate", "--dir", d, "token", "--retire");
+        TokenKeyFiles latest = TokenKeyFiles.of(Cluster.open(d));
+        Files.move(d, dir.resolve("first"));
+        Files.move(dir.resolve("other"), d);
+        assertThat(runAs("bob", "rotate", "--dir", d, "token").err()).contains("--retire first");
+
+        assertThat(restoredKeys("eve", b, "new")).isEqualTo(latest);
     }
 
     @Test
@@ -107,7 +151,7 @@ class RestoreTest extends CommandTest {
         asUser("bob", "restore", "--from", dir.resolve("second"), "--dir", dir.resolve("grandchild"));
         TokenKeyFiles latest = rotated("bob", "grandchild");
 
-        assertThat(restoredKeys("eve", first, "again")).isEqualTo(latest);
+        assertThat(chosenKeys("eve", first, "grandchild", "again")).isEqualTo(latest);
     }
 
     @Test
@@ -118,10 +162,30 @@ class RestoreTest extends CommandTest {
         TokenKeyFiles leaked = restoredKeys("ann", b, "d");
         TokenKeyFiles latest = rotated("ann", "d");
         Folders.delete(b);
-        assertThat(restoredKeys("ann", old, "by-the-folder")).isEqualTo(latest);
+        assertThat(chosenKeys("ann", old, "d", "by-the-folder")).isEqualTo(latest);
 
         Folders.delete(dir.resolve("d"));
-        assertThat(restoredKeys("ann", old, "by-itself").fingerprints())
+        assertThat(chosenKeys("ann", old, "d", "by-itself").fingerprints())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(leaked.fingerprints());
+    }
+
+    @Test
+    void aRestoreThatIsRepeatedAfterARetirementDropsTheKeyOfItsFirstTry() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        Path old = dir.resolve("old");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        copy(b, old);
+        TokenKeyFiles leaked = restoredKeys("ann", old, "new");
+        Files.createFile(dir.resolve("new/restoring"));
+        rotated("ann", "d");
+        Folders.delete(b);
+        Folders.delete(d);
+
+        assertThat(restoredKeys("ann", old, "new").fingerprints())
                 .hasSize(1)
                 .doesNotContainAnyElementsOf(leaked.fingerprints());
     }
@@ -247,10 +311,26 @@ class RestoreTest extends CommandTest {
         return TokenKeyFiles.of(Cluster.open(dir.resolve(name)));
     }
 
-    /** Each user has a state folder of its own, as if on another machine. */
+    /** The restore must refuse at first. It is then given the option that it offers for the keys of that folder. */
+    private TokenKeyFiles chosenKeys(String user, Path backup, String folder, String name) throws IOException {
+        Shell.Result refused = runAs(user, "restore", "--from", backup, "--dir", dir.resolve(name));
+        assertThat(refused.exitCode()).isEqualTo(2);
+        assertThat(dir.resolve(name)).doesNotExist();
+        Matcher offer = Pattern.compile("--token-keys (\\w+) +" + Pattern.quote(dir.resolve(folder) + ","))
+                .matcher(refused.err());
+        assertThat(offer.find()).as(refused.err()).isTrue();
+        asUser(user, "restore", "--from", backup, "--dir", dir.resolve(name), "--token-keys", offer.group(1));
+        return TokenKeyFiles.of(Cluster.open(dir.resolve(name)));
+    }
+
     private void asUser(String user, Object... arguments) {
+        runAs(user, arguments).ok();
+    }
+
+    /** Each user has a state folder of its own, as if on another machine. */
+    private Shell.Result runAs(String user, Object... arguments) {
         Stream<Object> command = Stream.of("env", "XDG_STATE_HOME=" + dir.resolve("state-of-" + user), "./tallowpay");
-        Shell.run(Stream.concat(command, Stream.of(arguments)).toArray()).ok();
+        return Shell.run(Stream.concat(command, Stream.of(arguments)).toArray());
     }
 
     private Path sample() throws IOException {

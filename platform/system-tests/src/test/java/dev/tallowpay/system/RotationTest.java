@@ -8,6 +8,9 @@ import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,7 +82,30 @@ class RotationTest extends CommandTest {
             shoppers.awaitMore(50);
             tallowpay("rotate", "--dir", dir.resolve("b"), "token").ok();
             assertThat(dir.resolve("b/token.key")).hasSameBinaryContentAs(a.resolve("token.key"));
+
+            tallowpay("rotate", "--dir", a, "token", "--retire").ok();
+            assertThat(tallowpay("status", "--dir", a).err()).contains("gateway-1 on host b still accepts");
+            tallowpay("rotate", "--dir", dir.resolve("b"), "token", "--retire").ok();
+            assertThat(tallowpay("status", "--dir", a).err()).doesNotContain("still accepts");
         }
+    }
+
+    @Test
+    void aGatewayAsksFromItsOwnAddressAndSaysWhyItRefusesMeanwhile() throws IOException {
+        initThreeHosts(1);
+        Cluster a = Cluster.open(dir.resolve("a")).onHost("a");
+        Slot replica = a.slot("store-1");
+        try (ServerSocket store = new ServerSocket()) {
+            store.bind(new InetSocketAddress(replica.host().address(), replica.linkPort()));
+            store.setSoTimeout(120_000);
+            a.start(List.of(a.slot("gateway-0")));
+            try (Socket question = store.accept()) {
+                assertThat(question.getInetAddress().getHostAddress()).isEqualTo("127.0.0.2");
+            }
+        }
+        Eventually.until(
+                "status to say why",
+                () -> tallowpay("status", "--dir", a.dir()).out().contains("refusing=until two replicas"));
     }
 
     @Test

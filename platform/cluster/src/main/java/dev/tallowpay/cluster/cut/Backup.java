@@ -71,7 +71,8 @@ public final class Backup {
                         cut.began().toString(),
                         blueprint,
                         Shards.each(cut.shards(), backup::copy),
-                        new Contents.Places(cluster.id(), cluster.dir().toString(), place.toString()));
+                        new Contents.Places(
+                                cluster.id(), cluster.dir().toString(), KeyNote.authorOf(cluster), place.toString()));
                 backup.requireSameHistory(contents.shards(), last, out);
                 // A key may have been retired during the copy.
                 boolean keysFit = KeyNews.enclose(cluster, place);

@@ -20,8 +20,9 @@ record Contents(
         @Nullable Places places) {
     static final int VERSION = 1;
 
-    /** The folders that the backup was made from and in. */
-    record Places(String clusterId, String cluster, String backup) {}
+    /** The folders that the backup was made from and in. The author is as in a {@link KeyNote}. */
+    record Places(
+            String clusterId, String cluster, @Nullable String author, String backup) {}
 
     /** A checkpoint, the replica that it came from, and the last log entry in it. */
     record Shard(String source, long index, List<Item> files) {}
@@ -31,6 +32,10 @@ record Contents(
 
     Contents with(TokenKeyFiles keys) {
         return new Contents(version, cut, began, cluster.with(keys), shards, places);
+    }
+
+    boolean wasTakenBy(String author) {
+        return places != null && author.equals(places.author());
     }
 
     List<Item> allFiles() {

@@ -52,13 +52,6 @@ public final class KeyNews {
     /** For a backup. This host may have missed a rotation, so a key that the gateways do not accept counts as retired. Returns whether its keys are the gateways'. */
     static boolean enclose(Cluster cluster, Path backup) throws IOException {
         KeyNote note = current(cluster);
-        if (KnownBackups.isOwnFolder(cluster)) {
-            try {
-                own(cluster).post(note.withoutKeys());
-            } catch (IOException fullDisk) {
-                // A restore then goes by the backup's note, as it does if the folder is gone.
-            }
-        }
         Set<String> retired = new TreeSet<>(note.retired());
         Conformity.GatewayKeys gateways = new Conformity(cluster).tokenKeysOfGateways();
         Set<String> accepted = gateways.accepted();
@@ -67,8 +60,17 @@ public final class KeyNews {
                     .filter(key -> !accepted.contains(key))
                     .forEach(retired::add);
         }
-        KeyNote checked = new KeyNote(
-                note.cluster(), note.folder(), note.at(), note.held(), retired, note.keys(), note.sources());
+        if (gateways.same()) {
+            note = note.confirmedNow();
+        }
+        if (KnownBackups.isOwnFolder(cluster)) {
+            try {
+                own(cluster).post(note.withoutKeys());
+            } catch (IOException fullDisk) {
+                // A restore then goes by the backup's note, as it does if the folder is gone.
+            }
+        }
+        KeyNote checked = note.retiring(retired);
         NoteBoard.in(backup, cluster.id()).post(checked);
         tellUser(cluster.id(), checked);
         return gateways.fit();
@@ -87,21 +89,25 @@ public final class KeyNews {
 
     private static KeyNote renewed(Cluster cluster, KeyNote last) throws IOException {
         TokenKeyFiles keys = TokenKeyFiles.of(cluster);
-        return noteOf(cluster, keys, last.holding(keys).retired(), last.sources());
+        return noteOf(cluster, keys, last.confirmed(), last.holding(keys).retired(), last.sources());
     }
 
     private static KeyNote first(Cluster cluster, Set<String> retired, List<Source> sources) throws IOException {
-        return noteOf(cluster, TokenKeyFiles.of(cluster), retired, sources);
+        return noteOf(cluster, TokenKeyFiles.of(cluster), Instant.EPOCH.toString(), retired, sources);
     }
 
     /** A key that the operator has brought back is no longer retired. */
-    private static KeyNote noteOf(Cluster cluster, TokenKeyFiles keys, Set<String> retired, List<Source> sources) {
+    private static KeyNote noteOf(
+            Cluster cluster, TokenKeyFiles keys, String confirmed, Set<String> retired, List<Source> sources)
+            throws IOException {
         Set<String> still = new TreeSet<>(retired);
         still.removeAll(keys.fingerprints());
         return new KeyNote(
                 cluster.id(),
                 cluster.dir().toString(),
+                KeyNote.authorOf(cluster),
                 Instant.now().toString(),
+                confirmed,
                 keys.fingerprints(),
                 still,
                 keys,

@@ -1,6 +1,9 @@
 package dev.tallowpay.cluster.cut;
 
+import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.TokenKeyFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -12,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a cluster's folder last said of its token keys. Its fields are the format of the file.
  *
+ * @param author tells the folder from its copies, and from other hosts' folders with the same path
  * @param at when it said so
+ * @param confirmed when a backup last found that all running gateways accept exactly the folder's keys
  * @param held the fingerprints of the keys that it accepted
  * @param retired the fingerprints of the keys that it, or a cluster that it was restored from, has given up
  * @param keys left out where no other secrets are kept
@@ -21,13 +26,25 @@ import org.jspecify.annotations.Nullable;
 record KeyNote(
         String cluster,
         String folder,
+        String author,
         String at,
+        String confirmed,
         Set<String> held,
         Set<String> retired,
         @Nullable TokenKeyFiles keys,
         List<Source> sources) {
     /** A backup, and the cluster that it is of. */
     record Source(String cluster, String backup) {}
+
+    static String authorOf(Cluster cluster) throws IOException {
+        // Not the device, whose number may change at a boot.
+        return "%s %s %s %s"
+                .formatted(
+                        cluster.id(),
+                        cluster.host().orElse(""),
+                        Files.getAttribute(cluster.dir(), "unix:ino"),
+                        cluster.dir());
+    }
 
     Instant instant() {
         return Instant.parse(at);
@@ -38,7 +55,7 @@ record KeyNote(
         Set<String> gone = new TreeSet<>(held);
         gone.removeAll(now.fingerprints());
         gone.addAll(retired);
-        return new KeyNote(cluster, folder, at, now.fingerprints(), gone, now, sources);
+        return new KeyNote(cluster, folder, author, at, confirmed, now.fingerprints(), gone, now, sources);
     }
 
     /** The folder knows best, if it is still there and has not gone back to a copy from before this note. */
@@ -46,13 +63,22 @@ record KeyNote(
         Path dir = Path.of(folder);
         return TokenKeyFiles.survivingIn(dir, cluster)
                 .filter(_ -> NoteBoard.in(dir, cluster).notes().stream()
-                        .anyMatch(own -> !own.instant().isBefore(instant())))
+                        .anyMatch(own ->
+                                own.author.equals(author) && !own.instant().isBefore(instant())))
                 .map(this::holding)
                 .orElse(this);
     }
 
+    KeyNote confirmedNow() {
+        return new KeyNote(cluster, folder, author, at, at, held, retired, keys, sources);
+    }
+
+    KeyNote retiring(Set<String> all) {
+        return new KeyNote(cluster, folder, author, at, confirmed, held, all, keys, sources);
+    }
+
     KeyNote withoutKeys() {
-        return new KeyNote(cluster, folder, at, held, retired, null, sources);
+        return new KeyNote(cluster, folder, author, at, confirmed, held, retired, null, sources);
     }
 
     Optional<TokenKeyFiles> knownKeys() {

@@ -50,7 +50,7 @@ final class KnownBackups {
                 == new UnixSystem().getUid();
     }
 
-    /** Gives each the token keys that the folder has now. Returns a line for each that was out of reach. */
+    /** Tells each of the token keys that the folder has now. Returns a line for each that was out of reach. */
     static List<String> updateKeys(Cluster cluster, KeyNote news) throws IOException {
         List<String> failures = new ArrayList<>();
         for (Path note : list(notes(cluster))) {
@@ -59,7 +59,11 @@ final class KnownBackups {
                 // First, since it needs no lock: a restore may be holding that.
                 BackupFolder.notesOf(dir, cluster.id()).post(news);
                 try (BackupFolder backup = BackupFolder.forAmending(dir, cluster.id())) {
-                    backup.commit(backup.contents().with(TokenKeyFiles.of(cluster)));
+                    Contents contents = backup.contents();
+                    // A copy of the folder knows the same backups, and must not take the original's keys out of them.
+                    if (contents.wasTakenBy(news.author())) {
+                        backup.commit(contents.with(TokenKeyFiles.of(cluster)));
+                    }
                 }
             } catch (IOException | InputException e) {
                 failures.add("The backup %s keeps its old token keys: %s. If it is gone for good, delete %s."

@@ -2,6 +2,7 @@ package dev.tallowpay.cluster.cut;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallowpay.cluster.Privacy;
 import dev.tallowpay.cluster.UserState;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 
 /** A place for the {@link KeyNote}s of one cluster's folders, and of those that were restored from its backups. */
 record NoteBoard(Path dir) {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON =
+            new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
     private static final String NAME = "token-key-notes";
     private static final String SUFFIX = ".json";
 
@@ -37,7 +39,7 @@ record NoteBoard(Path dir) {
         Privacy.close(dir);
         Path draft = Files.write(Files.createTempFile(dir, ".", ".draft"), JSON.writeValueAsBytes(note));
         Folders.sync(draft);
-        String name = Sha256.of((note.cluster() + note.folder()).getBytes(UTF_8)) + SUFFIX;
+        String name = Sha256.of(note.author().getBytes(UTF_8)) + SUFFIX;
         Files.move(draft, dir.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         Folders.sync(dir);
     }

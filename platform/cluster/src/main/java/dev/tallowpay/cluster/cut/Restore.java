@@ -25,12 +25,14 @@ public final class Restore {
      */
     public record Result(Instant began, Optional<Path> keysFrom, int seeded, int storeNodes) {}
 
-    public static Result run(Path from, Path dir, Optional<String> host) throws IOException {
+    public static Result run(Path from, Path dir, Optional<String> host, Optional<String> keyChoice)
+            throws IOException {
         try (BackupFolder backup = BackupFolder.forReading(from)) {
             Contents contents = backup.contents();
-            LatestKeys latest = LatestKeys.of(from, backup.cluster(), contents);
+            LatestKeys latest = LatestKeys.of(from, backup.cluster(), contents, keyChoice);
             TokenKeyFiles keys = latest.found().map(LatestKeys.Found::keys).orElse(new TokenKeyFiles(Map.of()));
             try (Seeding seeding = Seeding.begin(dir, contents.cluster().with(keys), contents.cut(), host)) {
+                seeding.dropTokenKeys(latest.retired());
                 List<Slot> stores = seeding.stores();
                 Shards.each(stores.size(), index -> {
                     Slot store = stores.get(index);

@@ -311,6 +311,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway on a machine with two addresses can refuse everything](seats-key-check-from-other-address.md)
 - [A rotation in a copy of the folder retires the original's key in its backups](seats-clone-poisons-backups.md)
 - [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
+- [A gateway host that missed a retirement went unseen](missed-retirement-goes-unseen.md)
+- [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)
+- [Hosts with one folder path overwrote each other's word of a retirement](same-path-hosts-share-a-note.md)
+- [A host with an old token key made another certificate authority](authority-from-unrotated-key.md)
 - [A store host that was given a gateway after the upgrade served the retired token key](seats-store-host-revives-retired-key.md)
 - [A host that a rotation had skipped could keep a gateway from serving](seats-skipped-host-blocks-gateway.md)
 - [`backup` failed if the cluster's folder was full or read-only](seats-backup-needs-room-in-folder.md)

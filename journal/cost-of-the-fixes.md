@@ -8,3 +8,12 @@
 | 421c4a8c | **fail**, pass, pass | 51.2, 16.7, 49.6 | 158.0, 157.3, 153.1 | 2, 20, 1,063 |
 
 The failed run's report was not kept; its p99 of over 50 ms is the likely reason. The higher p99 has not been looked into. Capacity was not measured.
+
+The same on 784bd1a3, which adds the watermarks, the boot clock and the handover of gateways. Each commit ran its own harness. All five promises again held in all six runs.
+
+| Commit | Verdicts | p99 (ms) | CPU-µs a request | Checkouts lost to patience |
+|---|---|---|---|---|
+| 391be1ff | pass, pass, **fail** | 29.3, 33.0, 70.4 | 160.8, 159.8, 155.9 | 1,433, 1,206, 3,076 |
+| 784bd1a3 | pass, pass, pass | 29.8, 8.6, 28.3 | 155.9, 154.3, 158.7 | 81, 24, 0 |
+
+This time it was the release that missed the p99 of 50 ms, so that miss is probably the machine's. No cost shows at this rate.

@@ -3,6 +3,7 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.cluster.AdminClient;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.files.Folders;
@@ -10,7 +11,9 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.system.TestCluster.Answer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -53,6 +56,16 @@ class RolledBackShardTest {
                 control.up();
             }
 
+            awaitLossGauge(cluster, PAYEES, 0);
+            // With their watermarks, so that only the payers can tell.
+            control.stop(replicas(control, PAYEES));
+            for (Slot store : replicas(control, PAYEES)) {
+                String watermark = store.name() + ".watermark";
+                Files.copy(
+                        dir.resolve("oldseats").resolve(watermark),
+                        control.dir().resolve("seats").resolve(watermark),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
             restore(control, PAYEES, "old");
             assertFoundOut(cluster, PAYEES);
 
@@ -108,6 +121,7 @@ class RolledBackShardTest {
                         .ok())
                 .contains("-4");
         await(() -> tryToPay(cluster).status() == 201);
+        awaitLossGauge(cluster, PAYERS, 0);
         assertThat(Shell.tallowpay("books", "--dir", control.dir()).ok())
                 .as("four credits have lost their charges")
                 .containsPattern("loss balances +1 +-4\n");
@@ -128,14 +142,22 @@ class RolledBackShardTest {
                         .status(List.of(cluster.leader(group)))
                         .getFirst()
                         .facts()
-                        .has("history_lost"))
-                .isTrue();
+                        .path("history_lost")
+                        .asText())
+                .contains("have heard of");
+        awaitLossGauge(cluster, group, 1);
         await(() -> {
             Answer answer = tryToPay(cluster);
             assertThat(answer.outcome()).isNotEqualTo("applied");
             return answer.outcome().equals("refused")
                     && answer.body().toString().contains("history_lost");
         });
+    }
+
+    private static void awaitLossGauge(TestCluster cluster, int group, int value) {
+        await(() -> AdminClient.get(cluster.leader(group), "/metrics")
+                .filter(metrics -> metrics.contains("\ntallowpay_store_history_lost " + value))
+                .isPresent());
     }
 
     private static Answer tryToPay(TestCluster cluster) {

@@ -20,6 +20,7 @@ Rejected on paper: a synced file, which doubles the syncs of a write; a file wri
 
 **Test.** `WatermarkTest`; `ProbationTest.aLeaderThatSlept...`, in one process only; `RolledBackShardTest`; this script and `record-K1-last-writes-rolled-back`.
 The two older K1 scripts now put the watermarks back too, so that they still test the other groups as witnesses. `ForeignFolderTest`'s second life and the build `broken-ack-before-sync` need a rollback that goes unnoticed, and so lose theirs. The gauge `history_lost` moved from the state to the replica, and `LostHistoryTest` reads the state's status in its place.
+An independent check found two gaps that this left: a gauge stuck at 1 passed, and the watermark hid a broken witness of the payees' rollback. `RolledBackShardTest` now puts the payees' watermarks back too, and reads the gauge before a witnessed loss, during it and after `accept-loss`.
 
 **Cost.** One unsynced write of 28 bytes for each batch of applied entries; its effect on capacity was not measured. A stall of the cluster folder's disk now holds up applying. Data folders that are put back on purpose need `accept-loss`.
 The file is the one thing that a store node writes outside its `data_dir`, and it runs without it.

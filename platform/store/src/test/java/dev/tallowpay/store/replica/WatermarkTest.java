@@ -38,16 +38,19 @@ class WatermarkTest {
     @Test
     void aLostKeyIsNotPaidAgainUntilTheLossIsAccepted() throws IOException {
         write("lost");
+        awaitLossGauge(0);
         restartAll(replica -> putBack(replica, "old"));
         for (int start = 0; start < 2; start++) {
             assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
             assertThat(write("kept")).isEqualTo(Decision.State.APPLIED);
             assertThat(shard.statusOfLeader()).containsKey("history_lost");
-            eventually().until(() -> shard.leader().gauge("tallowpay_store_history_lost") == 1);
+            awaitLossGauge(1);
             restartAll(_ -> {});
         }
 
+        awaitLossGauge(1);
         shard.ask(ProbationTest.ACCEPT_LOSS);
+        awaitLossGauge(0);
         restartAll(_ -> {});
 
         assertThat(write("lost")).isEqualTo(Decision.State.APPLIED);
@@ -98,6 +101,10 @@ class WatermarkTest {
 
         assertThat(write("third")).isEqualTo(Decision.State.APPLIED);
         assertThat(shard.count()).isEqualTo(3);
+    }
+
+    private void awaitLossGauge(int value) {
+        eventually().until(() -> shard.leader().gauge("tallowpay_store_history_lost") == value);
     }
 
     private interface WhileStopped {

@@ -141,13 +141,13 @@ SHIM = r"""
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <time.h>
-static volatile long long *behind; /* nanoseconds: the monotonic clock, the wall clock */
+static volatile long long *behind; /* nanoseconds: the monotonic clock, the wall clock, the boot clock */
 static int (*gettime)(clockid_t, struct timespec *);
 static int (*timedwait)(pthread_cond_t *, pthread_mutex_t *, const struct timespec *);
 __attribute__((constructor)) static void begin(void) {
   gettime = dlsym(RTLD_NEXT, "clock_gettime");
   timedwait = dlsym(RTLD_NEXT, "pthread_cond_timedwait");
-  behind = mmap(0, 16, PROT_READ, MAP_SHARED, open(getenv("CLOCK_FILE"), O_RDONLY), 0);
+  behind = mmap(0, 24, PROT_READ, MAP_SHARED, open(getenv("CLOCK_FILE"), O_RDONLY), 0);
 }
 static void add(struct timespec *t, long long nanos) {
   long long all = t->tv_sec * 1000000000LL + t->tv_nsec + nanos;
@@ -158,6 +158,7 @@ int clock_gettime(clockid_t id, struct timespec *t) {
   int result = gettime(id, t);
   if (id == CLOCK_MONOTONIC) add(t, -behind[0]);
   if (id == CLOCK_REALTIME) add(t, -behind[1]);
+  if (id == CLOCK_BOOTTIME) add(t, -behind[2]);
   return result;
 }
 int pthread_cond_timedwait(pthread_cond_t *c, pthread_mutex_t *m, const struct timespec *until) {
@@ -177,9 +178,9 @@ class OwnClock:
         if not self.library.exists():
             (root / "clock.c").write_text(SHIM)
             sh("cc", "-O2", "-shared", "-fPIC", "-o", self.library, root / "clock.c", "-ldl")
-        self.file.write_bytes(bytes(16))
+        self.file.write_bytes(bytes(24))
         with open(self.file, "r+b") as file:
-            self.memory = mmap.mmap(file.fileno(), 16)
+            self.memory = mmap.mmap(file.fileno(), 24)
         self.prefix = ("env", f"LD_PRELOAD={self.library}", f"CLOCK_FILE={self.file}")
 
     def restart(self, c, name):
@@ -203,12 +204,15 @@ class OwnClock:
         self.lose(1, seconds)
 
     def suspend(self, c, name, seconds, meanwhile=lambda: None, clock_stops=True):
-        """As when Linux is suspended: CLOCK_MONOTONIC leaves the time out. The wall clock and CLOCK_BOOTTIME count it."""
+        """As when Linux is suspended: CLOCK_MONOTONIC leaves the time out. The wall clock and CLOCK_BOOTTIME count it.
+        With --vm all three leave it out, as in a virtual machine that is paused without its kernel's knowledge."""
         c.signal(c.named(name), signal.SIGSTOP)
         time.sleep(0.05)
         began = time.monotonic()
         meanwhile()
         time.sleep(max(0, began + seconds - time.monotonic()))
         if clock_stops:
-            self.lose(0, time.monotonic() - began)
+            lost = time.monotonic() - began
+            for which in range(3 if "--vm" in sys.argv else 1):
+                self.lose(which, lost)
         c.signal(c.named(name), signal.SIGCONT)

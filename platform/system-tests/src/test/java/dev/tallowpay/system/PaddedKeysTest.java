@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,24 @@ class PaddedKeysTest {
     }
 
     @Test
+    void replicasThatAreRebuiltFromTheLogTellOldKeysFromQuotedOnes(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = upOnSample(dir, "format-1-padded.zip")) {
+            Cluster control = cluster.control();
+            cluster.write(ANN, "POST /v1/keys/%22new%20%22/close", "", "");
+            assertThat(stateOf(cluster, "new")).isEqualTo("open");
+            for (Slot store : control.slots(Tier.STORE)) {
+                control.stop(List.of(store));
+                Folders.delete(control.dataDir(store));
+                control.start(List.of(store));
+                control.awaitReady(Duration.ofMinutes(2));
+            }
+
+            assertFoundBare(cluster);
+            assertThat(stateOf(cluster, "new")).isEqualTo("open");
+        }
+    }
+
+    @Test
     void oldDataWithoutSuchKeysStopsLookingForThem(@TempDir Path dir) throws IOException {
         try (TestCluster cluster = upOnSample(dir, "format-1.zip")) {
             awaitSearch(cluster, "");
@@ -66,6 +86,13 @@ class PaddedKeysTest {
         }
         assertThat(checkout(cluster, "declined", 99).replayed()).isTrue();
         assertThat(cluster.balance(ANN)).isEqualTo(100_000_000 - 500);
+    }
+
+    private static String stateOf(TestCluster cluster, String key) {
+        return cluster.write(ANN, "GET /v1/keys/" + key, "", "")
+                .body()
+                .path("state")
+                .asText();
     }
 
     private static void awaitSearch(TestCluster cluster, String result) {

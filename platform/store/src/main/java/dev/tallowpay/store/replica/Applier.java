@@ -11,6 +11,7 @@ import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.cut.CheckpointSource;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.state.StateMachine.Vintage;
 import dev.tallowpay.store.state.StorageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -243,6 +244,11 @@ final class Applier implements CheckpointSource {
             return;
         }
         Batch batch = Fence.open(committed.entry().getPayload());
+        if (committed.entry().getPayload().isEmpty()) {
+            state.beforeTerm(Vintage.FORMAT_1);
+        } else if (batch.getNonce() != 0) {
+            state.beforeTerm(custody.beganInFormat1() ? Vintage.AFTER_FORMAT_1 : Vintage.LATER);
+        }
         List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
         for (int i = 0; i < batch.getCommandsCount(); i++) {
             if (Fence.inTime(batch, i)) {

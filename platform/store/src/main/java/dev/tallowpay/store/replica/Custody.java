@@ -33,6 +33,15 @@ final class Custody {
         current = lineage;
     }
 
+    /** Only entries of format 1 are sampled, and they all come before the first opening that has a mark. */
+    boolean beganInFormat1() {
+        Lineage lineage = current;
+        return lineage != null
+                && lineage.getSamplesCount() > 0
+                && lineage.getOpeningsCount() > 0
+                && lineage.getOpenings(0).getIndex() > 1;
+    }
+
     /** Until then, the log holds marks that would be lost with it. */
     boolean upToDate() {
         Lineage lineage = current;

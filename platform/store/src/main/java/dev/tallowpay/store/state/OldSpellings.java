@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * The once-keys that format 1 stored with the spaces that came around them. Whoever leaves the spaces out means the same
@@ -26,8 +27,8 @@ public final class OldSpellings {
     private final Table table;
     private final Origins origins;
 
-    /** Format 1 left this state, so its log may have more such keys. */
-    private final boolean inherited;
+    /** Whether the commands that are being applied were logged in format 1. */
+    private final BooleanSupplier oldCommands;
 
     /** How far the search has come that lets a shard without such keys do without asking. */
     private int slot;
@@ -36,8 +37,8 @@ public final class OldSpellings {
     private int stepKeys;
     private boolean found;
 
-    OldSpellings(Table table, Origins origins, boolean inherited) {
-        this.inherited = inherited;
+    OldSpellings(Table table, Origins origins, BooleanSupplier oldCommands) {
+        this.oldCommands = oldCommands;
         this.table = table;
         this.origins = origins;
     }
@@ -47,11 +48,19 @@ public final class OldSpellings {
         return status.isEmpty() || status.containsKey(FACT);
     }
 
+    /** A state that was built from a log of format 1 has such keys too, though it never was in that format. */
+    void expect() {
+        if (!origins.accountsInHeads()) {
+            origins.expectAccountsInHeads();
+        }
+    }
+
     /** Call for each key that is put in the table. Returns whether it has spaces around it that are known to be meant. */
     boolean noteSettled(byte[] ownerKey, byte[] storageKey) {
         boolean padded = isPadded(ownerKey, storageKey);
-        found |= padded && inherited;
-        return padded && !inherited;
+        boolean old = padded && oldCommands.getAsBoolean();
+        found |= old;
+        return padded && !old;
     }
 
     private static boolean isPadded(byte[] ownerKey, byte[] storageKey) {

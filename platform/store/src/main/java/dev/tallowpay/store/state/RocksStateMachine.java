@@ -79,6 +79,11 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
+    public void beforeTerm(Vintage vintage) {
+        opened().shard().beforeTerm(vintage);
+    }
+
+    @Override
     public List<byte[]> apply(long index, long term, long logTimeMillis, List<byte[]> commands, boolean answer) {
         Shard shard = opened().shard();
         if (logTimeMillis > shard.appliedTimeMillis()) {

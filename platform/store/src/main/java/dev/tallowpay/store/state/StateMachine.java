@@ -33,6 +33,17 @@ public interface StateMachine extends AutoCloseable {
         return field == StoreRequest.DELIVER_FIELD_NUMBER || field == StoreRequest.SHIPMENT_FIELD_NUMBER;
     }
 
+    /** Which format a term of the log was written in. */
+    enum Vintage {
+        FORMAT_1,
+        /** A later one, in a history that began in format 1. */
+        AFTER_FORMAT_1,
+        LATER
+    }
+
+    /** Call just before applying the entry that opens a term. */
+    void beforeTerm(Vintage vintage);
+
     /**
      * Applies the commands of one log entry, in order. Indexes must rise, and may skip.
      *

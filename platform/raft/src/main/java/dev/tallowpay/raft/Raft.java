@@ -66,6 +66,14 @@ public final class Raft {
         election = new Election(member, rejoin, random);
     }
 
+    /**
+     * Call before any message. After a crash the state lacks the last entries that were committed. If the log has this one, a
+     * peer that went on without it is a stranger, and cannot overwrite it.
+     */
+    public void recallCommitted(Position entry) {
+        log.recallCommitted(entry);
+    }
+
     public void tick() {
         member.clock().tick();
         if (leader == null) {

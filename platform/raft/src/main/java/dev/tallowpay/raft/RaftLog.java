@@ -21,6 +21,7 @@ final class RaftLog {
     private final LongSupplier nanos;
     private final long[] recentSyncNanos = new long[3];
 
+    private Position committedBefore = Position.ORIGIN;
     private long commit;
     private long durable;
     private Ballot durableBallot;
@@ -120,7 +121,12 @@ final class RaftLog {
     }
 
     Ancestry ancestry() {
-        return marks.ancestry(at(commit), !blank());
+        boolean knowsMore = committedBefore.index() > commit && contains(committedBefore);
+        return marks.ancestry(knowsMore ? committedBefore : at(commit), !blank());
+    }
+
+    void recallCommitted(Position entry) {
+        committedBefore = entry;
     }
 
     boolean hasRoom() {

@@ -112,6 +112,7 @@ public final class Replica implements Role {
                 Openings.through(lineage, Math.max(log.last().index(), state.appliedIndex())),
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
+        raft.recallCommitted(watermark.position());
         ages = new DiskAges(folder.ages(), raft, peers, this::post);
         metrics = new ReplicaMetrics(node.metrics());
         Writes writes = new Writes(node, raft, backlog, metrics);

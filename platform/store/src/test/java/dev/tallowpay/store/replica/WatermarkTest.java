@@ -72,6 +72,31 @@ class WatermarkTest {
     }
 
     @Test
+    void aReplicaThatWentOnFromOldDataDoesNotOverwriteTheNewestThatHadCrashed() throws IOException {
+        write("second");
+        awaitFollowers();
+        restartAll(replica -> {
+            copy(replica, "newest");
+            putBack(replica, "old");
+        });
+        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
+        awaitFollowers();
+
+        restartAll(replica -> {
+            if (replica.self().index() < 2) {
+                putBack(replica, "newest");
+                // As after a crash, only the log has the last writes.
+                Path state = shard.dataDir(replica.self()).resolve("state");
+                Folders.delete(state);
+                Folders.copy(copies.resolve("old" + replica.self().name()).resolve("state"), state);
+            }
+        });
+
+        assertThat(write("second")).isEqualTo(Decision.State.APPLIED);
+        assertThat(shard.count()).isEqualTo(2);
+    }
+
+    @Test
     void oneWatermarkIsEnoughThoughTheOthersAreDamagedOrGone() throws IOException {
         write("lost");
         long written = (Long) shard.statusOfLeader().getOrDefault("applied", 0L);
@@ -105,6 +130,11 @@ class WatermarkTest {
 
     private void awaitLossGauge(int value) {
         eventually().until(() -> shard.leader().gauge("tallowpay_store_history_lost") == value);
+    }
+
+    private void awaitFollowers() {
+        long applied = (Long) shard.statusOfLeader().getOrDefault("applied", 0L);
+        shard.replicas().forEach(replica -> eventually().until(() -> (Long) replica.status("applied") >= applied));
     }
 
     private interface WhileStopped {

@@ -205,7 +205,8 @@ class OwnClock:
 
     def suspend(self, c, name, seconds, meanwhile=lambda: None, clock_stops=True):
         """As when Linux is suspended: CLOCK_MONOTONIC leaves the time out. The wall clock and CLOCK_BOOTTIME count it.
-        With --vm all three leave it out, as in a virtual machine that is paused without its kernel's knowledge."""
+        With --vm all three leave it out, as in a virtual machine that is paused without its kernel's knowledge.
+        """
         c.signal(c.named(name), signal.SIGSTOP)
         time.sleep(0.05)
         began = time.monotonic()

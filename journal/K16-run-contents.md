@@ -19,6 +19,6 @@ The largest test stores 2.5 million prices. One state machine, without Raft or l
 | 50% checkouts, 10% cart edits, 40% new prices | 64 MiB | 11.4 to 13.9 MiB, with no trend | 198 and 232 MiB |
 | New prices, 4,200 for each merchant | 32 MiB | 7.4 to 8.4 MiB, with no trend | 144 and 187 MiB |
 
-So the heap does not grow. Resident memory rose by about 2 bytes a write, and was not seen to stop. The cause was not found; RocksDB's memory for open files and for merges is the first suspect. No whole cluster was soaked.
+So the heap does not grow. Resident memory rose by about 2 bytes a write, and was not seen to stop. [The allocator keeps it](store-resident-memory-creeps.md). No whole cluster was soaked.
 
 `KeyHashes` keeps one page on the heap. Its 4 bytes for each key are on disk, and stay after the key has expired. They fill the filter of keys sooner after a restart, which costs searches and no memory. That was left as it is.

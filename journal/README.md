@@ -336,6 +336,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
 - [Nothing compares the replicas' contents](replicas-are-not-compared.md)
 - [A replica that was started on a full disk exited](store-start-on-full-disk.md)
+- [No node is launched while the cluster's folder is on a full disk](store-full-folder-launches-nothing.md)
+- [A store's resident memory creeps up](store-resident-memory-creeps.md)
+- [Putting the newest data back destroyed it](store-newest-data-put-back-is-overwritten.md)
+- [A replica that was rebuilt from the log forgot the padded keys of 0.3.0](store-rebuilt-replica-forgets-padded-keys.md)
+- [A paused virtual machine charges a replaced price](paused-vm-charges-old-price.md)
+- [Two ways in which a stall still gives a 500 with no hint](api-bare-500s-that-remain.md)
 - [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
 - [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)

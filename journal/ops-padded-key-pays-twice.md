@@ -16,5 +16,5 @@ Rejected: looking inside the command, since a replica of 0.4.0 would apply the s
 
 **Cost.** Only on a shard that has data of format 1: a second round trip within the group for each keyed write, while the search runs at up to 40,000 keys a second, and for good if it finds one. `status` shows `padded_keys` meanwhile. This was not measured. Two new fields, which 0.4.0 ignores.
 
-**Limits.** Nothing stored tells such a key from one that was quoted with its spaces under 0.3.0 or 0.4.0, or before a replica's first restart after format 1. On such a shard those also answer for the bare key, which is the side that never pays twice.
+**Limits.** Nothing stored tells such a key from one that was quoted with its spaces under 0.3.0 or 0.4.0. On such a shard those also answer for the bare key, which is the side that never pays twice.
 A leader hears within 0.1 s that a growth has brought it such keys. A ledger of 0.4.0 replays them with the bare key's order id.

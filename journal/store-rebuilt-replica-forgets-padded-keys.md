@@ -13,3 +13,5 @@ Marking new commands was rejected, since keys that were quoted under 0.4.0 have 
 **Test.** `PaddedKeysTest.replicasThatAreRebuiltFromTheLogTellOldKeysFromQuotedOnes`, which was not run without the fix. The script, which failed 4 of 4 times for the tester, holds. No test has a replica that 0.4.0 rebuilt.
 
 **Cost.** One field, which 0.4.0 ignores.
+
+**Left,** from the code and not run: on a shard that began in format 1, a key that was quoted with spaces under 0.4.0 answers for the bare key on a replica that applied it under 0.4.0, and not on one that is rebuilt from the log.

@@ -91,7 +91,7 @@ public final class SurgeHold {
         this.servers = 1 + otherServers;
         this.toOthers = toOthers;
         long now = clock.nanos();
-        watch = new SilenceWatch(servers, now);
+        watch = new SilenceWatch(now);
         row = new RowTraffic(now);
         allowance = new Allowance(now);
         cautiousUntil = now;

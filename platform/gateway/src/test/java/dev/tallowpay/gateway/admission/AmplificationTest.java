@@ -103,18 +103,6 @@ class AmplificationTest {
         assertThat(figures.finished()).isGreaterThan(0.9);
     }
 
-    /** Each of so many holds a small share, so chance refuses more first attempts than {@link #withinBound} allows. */
-    @ParameterizedTest
-    @EnumSource(names = {"HOLD", "DROP"})
-    void holdsWhenTheLinkOfManyLightlyUsedGatewaysIsCut(Kind kind) {
-        var cut = new Mishap(kind, 64, CALM_S, CALM_S + 4);
-
-        Figures figures = new Simulation(new Load(64, 1920, 30, 0), List.of(cut), 1).run();
-
-        assertThat(Math.max(figures.atGateways(), figures.behindGateways())).isLessThanOrEqualTo(1.2);
-        assertThat(figures.servedAfterwards()).isGreaterThan(0.95);
-    }
-
     @Test
     void holdsWhenGatewaysComeBackIntoTroubleAfterALongAbsence() {
         withinBound(

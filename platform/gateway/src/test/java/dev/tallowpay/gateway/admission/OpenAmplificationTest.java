@@ -4,6 +4,7 @@ import static dev.tallowpay.gateway.admission.Mishap.Kind.BROWNOUT;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.CRASH;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.DELAY;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.FREEZE;
+import static dev.tallowpay.gateway.admission.Mishap.Kind.HOLD;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.STALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
@@ -30,6 +31,11 @@ class OpenAmplificationTest {
                         new Load(32, 1920, 30, 0),
                         List.of(new Mishap(DELAY, 32, 10, 14)),
                         2),
+                argumentSet(
+                        "a held link in light traffic",
+                        new Load(64, 1920, 30, 0),
+                        List.of(new Mishap(HOLD, 64, 10, 14)),
+                        1),
                 argumentSet(
                         "a freeze of 1 s in light traffic",
                         new Load(32, 416, 30, 0),

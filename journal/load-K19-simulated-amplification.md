@@ -7,10 +7,10 @@
 **Cause.** A gateway with little traffic sees no silence or delay. The end of a delay is watched for only for 20 s. A hold sees at most 8 gateways. For three
 faults it is not known.
 
-**Partly fixed.** The least rate for a hold, 40 a second, applied to each gateway. It now applies to the row, and a gateway below it still needs 20 requests missing. The held link went from 5.058 to 1.061, and that case is now in `AmplificationTest`.
-Of 80 random faults on 4 to 64 gateways with 10 to 60 calls a second each, 24 passed the bound before and 8 after; the worst fell from 4.00 to 1.49. It was not run on real processes.
+**Tried and undone.** The least rate for a hold, 40 a second, was applied to the row and not to each gateway. The held link went from 5.058 to 1.061.
+Of 80 random faults on 4 to 64 gateways with 10 to 60 calls a second each, 24 passed the bound before and 8 after; the worst fell from 4.00 to 1.49. But on real processes it [refused a third of an idle cluster's requests](edge-light-hold-refuses-a-third.md).
 
-**Cost.** Such fleets now have holds. In those 80, the calls of the fault that finished fell from 73 to 66%, and later first attempts that were served from 99.2 to 98.5%.
+**What it cost in simulation.** In those 80, the calls of the fault that finished fell from 73 to 66%, and later first attempts that were served from 99.2 to 98.5%.
 
 | Also tried | Result |
 |---|---|
@@ -20,7 +20,7 @@ Of 80 random faults on 4 to 64 gateways with 10 to 60 calls a second each, 24 pa
 
 So the breaks of 1.20 to 1.22 with foreign callers come from the overdraft: a wave of them takes it on top of a window's full spare of 175.
 
-**Still open:** delays, a freeze in which under 20 requests go missing at each gateway (1.490, which takes the held link's place in the test), and the other cases below.
+**Still open:** the held link, delays, a freeze in which under 20 requests go missing at each gateway (1.490), and the other cases below.
 
 **Test.** [The script](../harness/finds/load-K19-simulated-amplification/run) runs `OpenAmplificationTest`, whose six cases are expected to fail, and fail the
 build once they hold. The last three come from 1,111 random storms on 2 and 12 gateways, of which 29 broke the bound. **The breaks on real processes have no

@@ -14,17 +14,10 @@ public final class Pacer {
 
     static final double LEAST_WINDOW = 1000;
 
-    /** The bound's room in a window. An advance is counted call by call, so chance needs none of it. */
-    private static final double ROOM = 0.2;
-
-    /** A call that took longer to reach its last tier came there on top of later ones. */
-    private static final long HELD_UP_NANOS = Duration.ofMillis(100).toNanos();
-
     private final Clock clock;
     private final RetryBudget budget;
     private final OverdueCalls overdue;
     private final double leastWindow;
-    private final Excess excess;
     private double perNano;
 
     /** For one of so many servers that divide the traffic. */
@@ -33,7 +26,6 @@ public final class Pacer {
         this.budget = new RetryBudget(clock, servers);
         this.overdue = new OverdueCalls(clock.nanos());
         this.leastWindow = LEAST_WINDOW / servers;
-        this.excess = new Excess(leastWindow);
     }
 
     /**
@@ -45,7 +37,6 @@ public final class Pacer {
      */
     public void earn(double share, long waitedNanos, int inFlight) {
         long now = clock.nanos();
-        excess.firstAttempt(now);
         if (overdue.countDue(now)) {
             perNano = budget.firstAttemptsPerSecond() / 1e9;
             overdue.count(now, inFlight, waitedNanos, perNano);
@@ -67,30 +58,6 @@ public final class Pacer {
      */
     public void landed(long readyAt, long sentAt, long landedAt) {
         overdue.landed(readyAt, sentAt, landedAt);
-        excess.add(landedAt - sentAt > HELD_UP_NANOS ? 1 : 0);
-    }
-
-    /** Counts any call that is passed on. A server that gives {@linkplain #advances advances} must report them all. */
-    public void sent() {
-        excess.sent(clock.nanos());
-    }
-
-    /** Takes back a call that was counted as {@link #sent}, and never left. */
-    public void keptBack() {
-        excess.add(-1);
-    }
-
-    /**
-     * Whether a call may have some of a window's spare before that is earned, since the windows that reach back from here
-     * have left it unused. Nothing else is released until it is paid back.
-     */
-    boolean advances(double share) {
-        double most = Math.rint(ROOM * leastWindow * share / RetryBudget.MAX_SHARE);
-        if (excess.calls() + 1 > most) {
-            return false;
-        }
-        budget.charge(most);
-        return true;
     }
 
     /** For a retry that comes when it was told. It may overdraw the spare a little. */

@@ -218,21 +218,9 @@ public final class Reception {
         return !traffic.spareIsPromised() && traffic.pacer().releasesSpare() && hold.admits(Rank.RETRY);
     }
 
-    /**
-     * Whether a call that is due, and that the spare cannot pay for, may go on in light traffic. If so, it is counted. Ask only
-     * while its path answers, because there is one such advance for every 1,000 first attempts.
-     */
-    public boolean releasesAhead(TrafficClass traffic) {
-        return traffic.light()
-                && !traffic.deserted()
-                && hold.hasRoom()
-                && traffic.pacer().advances(traffic.share())
-                && hold.admits(Rank.BOOKED);
-    }
-
-    /** The same, for a request that is stuck in a queue. It does not wait for the end of the books. */
+    /** Whether a request that is stuck in a queue may go on without waiting for the end of the books. If so, it is counted. */
     public boolean releasesStuck(TrafficClass traffic) {
-        return releasesAhead(traffic) || (traffic.releasesBesideBooks() && hold.admits(Rank.RETRY));
+        return traffic.releasesBesideBooks() && hold.admits(Rank.RETRY);
     }
 
     /** If so, the spare that they earn is spent at the other servers, and none is left for this one. */

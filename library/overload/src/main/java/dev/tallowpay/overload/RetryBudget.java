@@ -45,7 +45,6 @@ public final class RetryBudget {
     private double gathered;
 
     private long maxSavingsAt;
-    private boolean repaying;
 
     public RetryBudget(Clock clock) {
         this(clock, 1);
@@ -73,12 +72,11 @@ public final class RetryBudget {
             maxSavingsAt = now;
         }
         balance = Math.min(balance, maxSavings);
-        repaying &= balance < maxSavings;
     }
 
     /** For a retry that comes at the time it was given, or that a tier above has already admitted. */
     public synchronized boolean admitBooked() {
-        return repaying ? gather(1) : overdraw() || whenQuiet.tryTake(clock.nanos());
+        return overdraw() || whenQuiet.tryTake(clock.nanos());
     }
 
     /** For any other retry. */
@@ -89,12 +87,6 @@ public final class RetryBudget {
     /** Pays for a retry that is to come shortly, if there is credit in hand. */
     synchronized boolean reserve() {
         return gather(1);
-    }
-
-    /** Charges a retry that was admitted on other grounds. Then each must be earned first, until credit is left over. */
-    synchronized void charge(double mostDebt) {
-        balance = Math.min(balance, Math.max(balance - 1, -mostDebt));
-        repaying = true;
     }
 
     synchronized double firstAttemptsPerSecond() {

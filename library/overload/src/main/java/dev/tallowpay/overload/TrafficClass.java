@@ -22,9 +22,6 @@ public final class TrafficClass {
     /** With fewer first attempts a second, the overdrafts of many servers add up to more than the bound has room for. */
     private static final double SPARSE_RATE = 100;
 
-    /** With fewer first attempts a second at the whole edge, one window of the bound outlasts the 15 s of a recovery. */
-    private static final double LIGHT_EDGE_RATE = Pacer.LEAST_WINDOW / 15;
-
     /** For each first attempt. It fits between a full book and the bound, however many servers there are. */
     private static final double SHARE_BESIDE_BOOKS = 0.02;
 
@@ -157,11 +154,6 @@ public final class TrafficClass {
     /** Whether the traffic is so thinly spread that only the books keep the bound, and not the pacers. */
     boolean sparse() {
         return servers > 1 && usualPerSecond() < SPARSE_RATE;
-    }
-
-    /** Whether the spare comes so slowly that callers cannot wait for a window's worth. One batch does not change that. */
-    boolean light() {
-        return servers * Math.min(usualPerSecond(), firstAttempts.perSecond(clock.nanos())) < LIGHT_EDGE_RATE;
     }
 
     /** Whether first attempts have stopped, and with them the pacer's income. */

@@ -139,12 +139,6 @@ final class FlowAdmission implements Backlog.Outlet {
         boolean givesWay =
                 repeatsClose(job.head(), job.visit()) && closed.get(job.head().shard());
         Reception.Entry entry = reception.admit(job.head(), givesWay ? Visit.WALK_IN : job.visit(), traffic, inFlight);
-        if (entry == Reception.Entry.REFUSED
-                && job.visit() == Visit.BOOKED
-                && answering.get(job.head().shard())
-                && reception.releasesAhead(traffic)) {
-            entry = Reception.Entry.AS_PROBE;
-        }
         if (entry == Reception.Entry.REFUSED) {
             refuse(job, Cause.RETRY_BUDGET);
             return;
@@ -239,16 +233,13 @@ final class FlowAdmission implements Backlog.Outlet {
         void send() {
             observer.started(WorkObserver.Work.HANDLER, context, sentAt);
             inFlight++;
-            traffic.pacer().sent();
             pricing.call(new Call(context, job.head().shard(), job.body()), this);
         }
 
         @Override
         public void accept(Reply reply) {
             inFlight--;
-            if (reply instanceof Reply.Refused && !context.feedback().wasSentOn()) {
-                traffic.pacer().keptBack();
-            } else {
+            if (!(reply instanceof Reply.Refused) || context.feedback().wasSentOn()) {
                 answering.set(job.head().shard(), reply instanceof Reply.Answer);
             }
             traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());

@@ -8,3 +8,6 @@
 
 **Still open.** The advance that was tried there closed all but one within 2 s. It [broke the bound](edge-advances-add-up.md), and is undone. The script, and `LightTrafficTest.keysInDoubtAreStillClosedLate`, are expected to fail.
 Beyond 200 the promises conflict: the window that begins with the stall's end has 1,000 organic calls, so the bound allows no more, and it is the bound that is kept.
+
+**A larger batch breaks the bound, in simulation.** Without the advance, 1,000 closes beside 30 to 60 checkouts a second reach 1.226 to 1.249 (`LightTrafficTest.aLargerBatchStillBreaksTheBound`, expected to fail).
+The likely cause is that the overdraft and the quiet allowance come on top of the spare: the advance had turned both off while it was paid back, and these cases then held. No other fix was tried.

@@ -361,3 +361,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
 - [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)
 - [Replays pass the bound](load-replays-pass-the-bound.md)
+- [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
+- [A key that was closed in quotes under 0.4.0 differs between replicas](store-quoted-key-differs-by-replica.md)
+- [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
+- [The outside audit on the fixes](audit-of-the-fixes.md)

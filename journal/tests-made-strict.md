@@ -23,3 +23,6 @@
 An independent check found the shared clock. It also holds that the rows which say "gone by design" or "kept" are not as strict as the old tests, which is true: they test the rule that took the old one's place.
 
 A wrong guess: a new case of `PacerTest` expected walk-ins to get the whole spare. They get 0.152, and only booked retries 0.175.
+
+Two tests became weaker when [the advance](edge-advances-add-up.md) and [the holds in light traffic](edge-light-hold-refuses-a-third.md) were undone, as a second check found. Two expected failures of `LightTrafficTest` would
+also pass if nothing were served. `AmplificationTest` lost its new case of 64 gateways, of which only the held link is in `OpenAmplificationTest`.

@@ -17,3 +17,14 @@ The same on 784bd1a3, which adds the watermarks, the boot clock and the handover
 | 784bd1a3 | pass, pass, pass | 29.8, 8.6, 28.3 | 155.9, 154.3, 158.7 | 81, 24, 0 |
 
 This time it was the release that missed the p99 of 50 ms, so that miss is probably the machine's. No cost shows at this rate.
+
+## At 70% of capacity
+
+`./tallowpay drill ledger-stall` on the same kind of machine, alternately. Each run searches for its own capacity. All five promises held in all six, and each failure is of the scenario's own limit of 20 ms for the p99 of refusals.
+
+| Commit | Verdicts | Checkouts a second | Refusal p99 (ms) | CPU-µs a request |
+|---|---|---|---|---|
+| 391be1ff | **fail**, pass, pass | 220,307, 241,231, 217,572 | 23.4, 14.0, 14.2 | 66.7, 61.2, 66.9 |
+| 33feaace | **fail**, **fail**, pass | 247,254, 242,841, 247,032 | 24.5, 23.0, 15.7 | 60.7, 61.3, 60.4 |
+
+No loss of capacity shows. Whether the slower refusals come from the fixes or from the higher rates is not known.

@@ -21,4 +21,4 @@ Treating the state as damaged was rejected. The replica would have fetched a sna
 **Cost:** The errors are told by the system's English text, since neither Java nor RocksDB gives their numbers. Any other error ends the start, as before.
 A replica that opened its state for reading may not load its filter of keys until its next restart, which slows checkouts of busy owners. One that has never flushed cannot open for reading, and waits.
 
-**Left:** If the cluster's folder is on the full disk too, `start` and `run` exit with 1 and "No space left on device", since they must record the node's settings and process first. That was seen on a real cluster, and not changed.
+**Left:** If the cluster's folder is on the full disk too, `start` and `run` exit with 1 and "No space left on device", since they must record the node's settings and process first. That was [fixed later](store-full-folder-launches-nothing.md).

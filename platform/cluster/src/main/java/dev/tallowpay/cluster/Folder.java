@@ -192,7 +192,9 @@ record Folder(Path dir) {
     }
 
     void setHost(String name) {
-        write(run("host"), name + "\n");
+        if (!host().equals(Optional.of(name))) {
+            write(run("host"), name + "\n");
+        }
     }
 
     /** Runs the action while no other thread or command changes this folder. */
@@ -255,29 +257,51 @@ record Folder(Path dir) {
         }
     }
 
-    /** The same for a file that holds no secret and that other users' programs, such as Prometheus, read. */
+    /** The same for a file that holds no secret and that other users' programs, such as Prometheus, read. See {@link #refresh}. */
     void publish(Path file, String text) {
-        replace(file, text.getBytes(UTF_8), WORLD_READABLE, true);
+        refresh(file, text.getBytes(UTF_8), WORLD_READABLE, true);
     }
 
     /**
      * As {@link #write}, but a power cut may leave it empty: for what is written at each launch of a node, and ends
-     * with it.
+     * with it. See {@link #refresh}.
      */
     void writeUnsynced(Path file, String text) {
-        replace(file, text.getBytes(UTF_8), OWNER_ONLY, false);
+        refresh(file, text.getBytes(UTF_8), OWNER_ONLY, false);
+    }
+
+    /**
+     * For what every launch writes again. A full disk must not keep a node down, so a file that cannot be replaced is
+     * written over. Nothing that cannot be made again may be written so.
+     */
+    private static void refresh(Path file, byte[] bytes, String permissions, boolean durably) {
+        try {
+            replace(file, bytes, permissions, durably);
+        } catch (ClusterException notReplaced) {
+            try {
+                InPlace.write(file, bytes);
+            } catch (IOException e) {
+                notReplaced.addSuppressed(e);
+                throw notReplaced;
+            }
+        }
     }
 
     private static void replace(Path file, byte[] bytes, String permissions, boolean durably) {
         Path parent = file.resolveSibling(".");
         try {
             Files.createDirectories(parent.normalize());
-            Path draft = Files.write(Files.createTempFile(parent, ".", ".draft"), bytes);
-            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
-            if (durably) {
-                Folders.sync(draft);
+            Path draft = Files.createTempFile(parent, ".", ".draft");
+            try {
+                Files.write(draft, bytes);
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
+                if (durably) {
+                    Folders.sync(draft);
+                }
+                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(draft);
             }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             if (durably) {
                 Folders.sync(parent);
             }

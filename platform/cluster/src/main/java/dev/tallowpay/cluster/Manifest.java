@@ -40,7 +40,12 @@ final class Manifest {
             node.put("admin_url", slot.adminUrl().toString());
             node.put("host", slot.host().name()).put("zone", slot.zone());
         }
-        folder.publish(folder.manifest(), root.toPrettyString() + "\n");
+        try {
+            folder.publish(folder.manifest(), root.toPrettyString() + "\n");
+        } catch (ClusterException noRoom) {
+            // Longer pids may need another block. Without white space they do not.
+            folder.publish(folder.manifest(), root + "\n");
+        }
         folder.publish(folder.scrapeTargets(), scrapeTargets(slots).toPrettyString() + "\n");
     }
 

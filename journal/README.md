@@ -339,7 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
 - [Nothing compares the replicas' contents](replicas-are-not-compared.md)
 - [A replica that was started on a full disk exited](store-start-on-full-disk.md)
-- [No node is launched while the cluster's folder is on a full disk](store-full-folder-launches-nothing.md)
+- [No node was launched while the cluster's folder was on a full disk](store-full-folder-launches-nothing.md)
 - [A store's resident memory creeps up](store-resident-memory-creeps.md)
 - [Putting the newest data back destroyed it](store-newest-data-put-back-is-overwritten.md)
 - [A replica that was rebuilt from the log forgot the padded keys of 0.3.0](store-rebuilt-replica-forgets-padded-keys.md)
@@ -362,6 +362,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
-- [A key that was closed in quotes under 0.4.0 differs between replicas](store-quoted-key-differs-by-replica.md)
+- [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
 - [The outside audit on the fixes](audit-of-the-fixes.md)

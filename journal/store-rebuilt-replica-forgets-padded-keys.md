@@ -10,8 +10,8 @@
 
 Marking new commands was rejected, since keys that were quoted under 0.4.0 have no mark. So was cutting the log, which mends no replica that is already rebuilt.
 
-**Test.** `PaddedKeysTest.replicasThatAreRebuiltFromTheLogTellOldKeysFromQuotedOnes`, which was not run without the fix. The script, which failed 4 of 4 times for the tester, holds. No test has a replica that 0.4.0 rebuilt.
+**Test.** `PaddedKeysTest.replicasThatAreRebuiltFromTheLogTellOldKeysFromQuotedOnes`. Without the fix it fails before the rebuild, as a newly quoted key answers for the bare one. With that assertion taken out it fails after the rebuild: the paid key `after` is `open`. The script, which failed 4 of 4 times for the tester, holds. No test has a replica that 0.4.0 rebuilt.
 
 **Cost.** One field, which 0.4.0 ignores.
 
-**Left,** from the code and not run: on a shard that began in format 1, a key that was quoted with spaces under 0.4.0 answers for the bare key on a replica that applied it under 0.4.0, and not on one that is rebuilt from the log.
+**Later.** Telling keys by the term made replicas [differ on keys that were quoted under 0.4.0](store-quoted-key-differs-by-replica.md), and a mark replaced it and its field. The log still says whether a history began in format 1.

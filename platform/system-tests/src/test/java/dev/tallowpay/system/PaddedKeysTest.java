@@ -67,6 +67,15 @@ class PaddedKeysTest {
 
             assertThat(cluster.write(ANN, "POST /v1/keys/unused/close", "", "").status())
                     .isEqualTo(200);
+
+            String longest = "k".repeat(254);
+            cluster.write(ANN, "POST /v1/keys/%22" + longest + "%20%22/close", "", "");
+            assertThat(stateOf(cluster, "%22" + longest + "%20%22")).isEqualTo("not_applied");
+            assertThat(stateOf(cluster, longest)).isEqualTo("open");
+            cluster.control().down();
+            cluster.control().up();
+            awaitSearch(cluster, "");
+            assertThat(stateOf(cluster, longest)).isEqualTo("open");
         }
     }
 

@@ -33,7 +33,6 @@ final class Format {
             record = record.toBuilder()
                     .setArchive(empty)
                     .setAccountsInHeads(true)
-                    .setInTermOfFormat1(true)
                     .build();
         } else if (record.getFormat() < 1 || record.getFormat() > VERSION) {
             throw new IOException("the data is in format %d, and this build reads formats 1 to %d"

@@ -219,7 +219,7 @@ final class OnceKeys {
     private void store(Owner owner, byte[] key, KeyRecord.Builder record) {
         owner.head().noteKey(key);
         index(key);
-        record.setQuoted(spellings.noteSettled(owner.key(), key));
+        spellings.noteSettled(owner.key(), key);
         table.put(key, record.build().toByteArray());
     }
 

@@ -80,7 +80,9 @@ public final class RocksStateMachine implements StateMachine {
 
     @Override
     public void beforeTerm(Vintage vintage) {
-        opened().shard().beforeTerm(vintage);
+        if (vintage != Vintage.LATER) {
+            opened().shard().spellings().expect();
+        }
     }
 
     @Override

@@ -59,7 +59,7 @@ final class Shard {
         this.keyHashes = storage.keyHashes();
         PaidKeys paid = new PaidKeys(storage.archive(), storage.origins(), storage.archiveFilter(), metrics);
         this.openedAt = stored.getAppliedIndex();
-        this.spellings = new OldSpellings(table, storage.origins(), record::getInTermOfFormat1);
+        this.spellings = new OldSpellings(table, storage.origins());
         this.keys = new OnceKeys(storage, holdings, feeds, owners, paid, spellings, metrics);
         this.published = new PublishedChanges(feeds);
         PerShard<Feed> outgoing = new PerShard<>(destination -> feeds.open(StorageKeys.outbox(destination)));
@@ -88,13 +88,6 @@ final class Shard {
 
     boolean appliedAWrite() {
         return appliedAWrite;
-    }
-
-    void beforeTerm(StateMachine.Vintage vintage) {
-        record.setInTermOfFormat1(vintage == StateMachine.Vintage.FORMAT_1);
-        if (vintage != StateMachine.Vintage.LATER) {
-            spellings.expect();
-        }
     }
 
     void beginEntry(long index, long term, long logTimeMillis) {

@@ -200,6 +200,12 @@ class Shop(probe.Cluster):
             copy.rename(self.watermark(node))
         self.put_back(node)
 
+    def restart_callers(self):
+        """They would bear witness to a rollback."""
+        callers = self.nodes("ledger") + self.nodes("pricing")
+        self.kill(callers)
+        self.start(callers)
+
     def put_back(self, node):
         shutil.rmtree(self.dir / node["data_dir"])
         (self.root / ("copy-" + node["name"])).rename(self.dir / node["data_dir"])

@@ -98,6 +98,10 @@ final class HarnessAssembly implements Assembly {
         recorder.watchTurns(node.loop()::previousPoll);
         LimitSampler.start(node, recorder);
         WallClockWatch.start(node);
+        if (settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC) {
+            // Once the replica has started. Its callers would stop the shard as its watermark would.
+            node.loop().execute(() -> node.recollections().announce(() -> null));
+        }
         return node;
     }
 }

@@ -22,6 +22,7 @@ final class KeyWatch implements Supplier<List<byte[]>> {
     private final RotatingKey files;
     private volatile List<byte[]> keys;
     private volatile KeyPrints prints;
+    private String disowned = "";
     private String complaint = "";
 
     KeyWatch(RotatingKey files) throws IOException {
@@ -49,9 +50,31 @@ final class KeyWatch implements Supplier<List<byte[]>> {
                 () -> reload(changed), PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private void reload(Consumer<List<byte[]>> changed) {
+    /** Stops accepting the key with this fingerprint, for as long as the files have it. The listener does not hear of it. */
+    synchronized void disown(String fingerprint) {
+        LOG.log(Level.WARNING, "another host has retired the key {0}; retire it on this host too", fingerprint);
+        disowned = fingerprint;
+        keys = owned(keys);
+        prints = new KeyPrints(
+                prints.current(),
+                keys.stream().map(RotatingKey::fingerprint).sorted().toList(),
+                "");
+    }
+
+    private List<byte[]> owned(List<byte[]> all) {
+        if (disowned.isEmpty()) {
+            return all;
+        }
+        List<byte[]> owned = all.stream()
+                .filter(key -> !RotatingKey.fingerprint(key).equals(disowned))
+                .toList();
+        disowned = owned.size() < all.size() ? disowned : "";
+        return owned;
+    }
+
+    private synchronized void reload(Consumer<List<byte[]>> changed) {
         try {
-            List<byte[]> found = files.accepted();
+            List<byte[]> found = owned(files.accepted());
             int kept = countHeld(found);
             if (kept == 0) {
                 throw new IOException(files.current() + " was replaced, not rotated");

@@ -84,7 +84,7 @@ public final class Membership {
 
     /** For a gateway. It ends the process if the store's hosts have another token key. */
     TokenKeyCheck checkTokenKey() {
-        check.start(self, tokenKeys::prints, replaced);
+        check.start(self, tokenKeys, replaced);
         return check;
     }
 
@@ -100,12 +100,19 @@ public final class Membership {
         }
         Question question = Question.of(words);
         return self.tier() == Tier.STORE
-                ? CompletableFuture.completedFuture(
-                        (witness.admits(question.keys()) || witness.isBehind(question.replaced())
-                                        ? Opinion.SAME
-                                        : Opinion.ANOTHER)
-                                .bytes())
+                ? opinionOn(question).thenApply(Opinion::bytes)
                 : check.relay(question).thenApply(Opinion::bytes);
+    }
+
+    private CompletableFuture<Opinion> opinionOn(Question question) {
+        if (!witness.admits(question.keys()) && !witness.isBehind(question.replaced())) {
+            return CompletableFuture.completedFuture(Opinion.ANOTHER);
+        }
+        String outgoing = question.keys().outgoing();
+        return outgoing.isEmpty() || tokenKeys.prints().accepted().contains(outgoing)
+                ? CompletableFuture.completedFuture(Opinion.SAME)
+                : CompletableFuture.supplyAsync(
+                        () -> replaced.read().contains(outgoing) ? Opinion.RETIRED : Opinion.SAME, thread);
     }
 
     /** What an operator's command compares with its own folder. */

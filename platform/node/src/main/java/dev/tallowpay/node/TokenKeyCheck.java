@@ -33,6 +33,8 @@ final class TokenKeyCheck {
 
     enum Opinion {
         SAME,
+        /** The same, but the gateway's outgoing key has been retired. */
+        RETIRED,
         ANOTHER,
         /** A node of release 0.4.0 answers with something else. */
         CANNOT_TELL,
@@ -50,12 +52,12 @@ final class TokenKeyCheck {
         }
 
         static Opinion ofGroup(List<Opinion> replicas) {
-            int same = Collections.frequency(replicas, SAME);
+            int same = Collections.frequency(replicas, SAME) + Collections.frequency(replicas, RETIRED);
             if (Collections.frequency(replicas, ANOTHER) >= MAJORITY) {
                 return ANOTHER;
             }
             if (same >= MAJORITY) {
-                return SAME;
+                return replicas.contains(RETIRED) ? RETIRED : SAME;
             }
             return same + Collections.frequency(replicas, CANNOT_TELL) >= MAJORITY ? CANNOT_TELL : SILENT;
         }
@@ -99,7 +101,7 @@ final class TokenKeyCheck {
     }
 
     /** For a gateway. It ends the process if the store's hosts know another token key. */
-    void start(Peer self, Supplier<KeyPrints> own, ReplacedKeys replaced) {
+    void start(Peer self, KeyWatch own, ReplacedKeys replaced) {
         Roster roster = rosters.get();
         if (Stream.of(Tier.GATEWAY, Tier.STORE)
                 .flatMap(tier -> roster.tier(tier).stream())
@@ -125,10 +127,10 @@ final class TokenKeyCheck {
         return CompletableFuture.supplyAsync(() -> askGroup(question, PATIENCE), Thread::startVirtualThread);
     }
 
-    private void run(Peer self, Supplier<KeyPrints> own, ReplacedKeys replaced) {
+    private void run(Peer self, KeyWatch own, ReplacedKeys replaced) {
         for (int turn = 0; ; turn++) {
             Roster roster = rosters.get();
-            Question question = new Question(turn % roster.shards(), own.get(), replaced.read());
+            Question question = new Question(turn % roster.shards(), own.prints(), replaced.read());
             // A group that is down must not keep the others from being asked soon.
             int round = turn / roster.shards();
             Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);
@@ -144,13 +146,16 @@ final class TokenKeyCheck {
                 // Draining would go on taking this key's tokens.
                 Runtime.getRuntime().halt(EXIT_BAD_INPUT);
             }
+            if (opinion == Opinion.RETIRED) {
+                own.disown(question.keys().outgoing());
+            }
             if (opinion != Opinion.SILENT) {
                 passed = true;
             } else if (turn == 0) {
                 LOG.log(Level.WARNING, "refusing requests until two replicas of a store group confirm the token key");
             }
             asked.complete(true);
-            if (opinion == Opinion.SAME) {
+            if (opinion == Opinion.SAME || opinion == Opinion.RETIRED) {
                 return;
             }
             LockSupport.parkNanos((passed ? PAUSE_DURING_UPGRADE : PAUSE).toNanos());

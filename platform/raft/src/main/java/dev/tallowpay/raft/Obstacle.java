@@ -6,6 +6,8 @@ public enum Obstacle {
     STRANGER,
     /** Two replicas hold different histories, and the third cannot say which is the group's. */
     DISPUTED,
+    /** Two replicas hold an entry that the third went on without. Either side may have the only copy of some writes. */
+    CONTESTED,
     /** Its disk and another are empty, so the third may lack what those two had acknowledged. */
     TWO_EMPTY,
     /** All three disks are empty, and the group has begun before. */

@@ -67,7 +67,7 @@ public final class Raft {
     }
 
     /**
-     * Call before any message. After a crash the state lacks the last entries that were committed. If the log has this one, a
+     * Call before this replica is {@link #admitted}. After a crash the state lacks the last entries that were committed. If the log has this one, a
      * peer that went on without it is a stranger, and cannot overwrite it.
      */
     public void recallCommitted(Position entry) {

@@ -130,16 +130,18 @@ public final class Rejoin {
             member.host().send(from, nothingToReport(inquiry));
             return;
         }
+        member.send(from, Message.newBuilder().setReport(report(leads).setIncarnation(inquiry.getIncarnation())));
+    }
+
+    private Report.Builder report(boolean leads) {
         Position last = leads ? log.last() : log.at(Math.max(log.durable(), log.commit()));
-        Report.Builder report = Report.newBuilder()
-                .setIncarnation(inquiry.getIncarnation())
+        return Report.newBuilder()
                 .setLastIndex(last.index())
                 .setLastTerm(last.term())
                 .setBlank(blank())
                 .setAncestry(log.ancestry())
                 .setMembers(log.membership().toWire())
                 .setAdmitted(informed);
-        member.send(from, Message.newBuilder().setReport(report));
     }
 
     void onReport(int from, long term, Report report) {
@@ -171,7 +173,9 @@ public final class Rejoin {
         unheard = others.stream()
                 .filter(peer -> !heard.containsKey(peer) && !member.loss().excuses(peer, latest))
                 .toList();
-        if (conflict.isEmpty() && unheard.isEmpty()) {
+        if (!informed && conflict.isEmpty() && unheard.isEmpty() && Reports.contested(votersOf(latest, heard))) {
+            obstacle = Obstacle.CONTESTED;
+        } else if (conflict.isEmpty() && unheard.isEmpty()) {
             countEmptyDisks(latest, others, heard);
             accept(heard.values());
             heard.forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
@@ -179,6 +183,13 @@ public final class Rejoin {
             obstacle = conflict.filter(found -> found == Obstacle.STRANGER || unheard.isEmpty())
                     .orElse(null);
         }
+    }
+
+    private List<Heard> votersOf(Membership latest, Map<Integer, Heard> heard) {
+        Heard own = new Heard(log.term(), report(false).build());
+        return latest.voters().stream()
+                .map(voter -> voter == self ? own : heard.getOrDefault(voter, Heard.NOTHING))
+                .toList();
     }
 
     private void countEmptyDisks(Membership latest, List<Integer> others, Map<Integer, Heard> heard) {

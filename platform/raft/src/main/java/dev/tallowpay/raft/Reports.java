@@ -1,8 +1,10 @@
 package dev.tallowpay.raft;
 
 import dev.tallowpay.raft.wire.Ancestry;
+import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Report;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,6 +24,19 @@ final class Reports {
 
         Position last() {
             return new Position(report.getLastIndex(), report.getLastTerm());
+        }
+
+        /** Whether it has committed a later term in place of the other's last entry. */
+        private boolean wentOnWithout(Heard other) {
+            return Openings.wentOnWithout(report.getAncestry().getLineage(), other.last());
+        }
+
+        private boolean holdsLastOf(Heard other) {
+            Ancestry ancestry = report.getAncestry();
+            Lineage all = ancestry.getLineage().toBuilder()
+                    .addAllOpenings(ancestry.getUncommittedList())
+                    .build();
+            return last().covers(other.last()) && !Openings.wentOnWithout(all, other.last());
         }
 
         Membership membership() {
@@ -59,6 +74,20 @@ final class Reports {
                 && !peer.strangerTo(own)
                 && !rival.report().getAdmitted()
                 && (peer.report().getAdmitted() || rival.strangerTo(own));
+    }
+
+    /**
+     * Whether one of these voters went on without an entry that two others hold. Those two may have acknowledged it, and
+     * been put back after a time on older disks.
+     */
+    static boolean contested(List<Heard> voters) {
+        for (Heard shorter : voters) {
+            if (voters.stream().filter(voter -> voter.holdsLastOf(shorter)).count() >= 2
+                    && voters.stream().anyMatch(voter -> voter.wentOnWithout(shorter))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Empty if the replica and all these peers hold one history. */

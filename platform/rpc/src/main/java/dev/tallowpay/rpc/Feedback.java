@@ -2,6 +2,8 @@ package dev.tallowpay.rpc;
 
 /** The pressure and the retry allowance that travel back up a chain of calls. */
 public final class Feedback {
+    private boolean taken;
+    private long takenAt;
     private long lateNanos;
     private long queuedNanos;
     private double retryShare = 1;
@@ -19,6 +21,17 @@ public final class Feedback {
 
     public long queuedNanos() {
         return queuedNanos;
+    }
+
+    /** Notes when this node took the call, and so when its deadline was put on this node's clock. */
+    public void takenAt(long moment) {
+        taken = true;
+        takenAt = moment;
+    }
+
+    /** Whether the deadline may have passed, whatever the clock says. */
+    boolean outlasted(Standstills standstills) {
+        return taken && standstills.anySince(takenAt);
     }
 
     /** Notes how much later the call was read than its link's recent best; negative if it was quicker. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What nodes send each other: a four-byte length, a type byte, and the fields below.
@@ -40,7 +41,8 @@ sealed interface Frame {
         return switch (type) {
             case Hello.TYPE -> new Hello(in.getInt(), Tier.values()[in.get()], in.getInt(), rest(in));
             case Proof.TYPE -> new Proof(take(in, Handshake.NONCE_BYTES), rest(in));
-            case Ping.TYPE -> new Ping(in.getLong());
+            case Ping.TYPE -> Ping.read(in);
+            case Reached.TYPE -> new Reached(landmark(in));
             case Pong.TYPE -> new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()]);
             case Notice.TYPE -> new Notice(Standing.values()[in.get()]);
             case Request.TYPE -> Request.read(in);
@@ -63,6 +65,14 @@ sealed interface Frame {
         byte[] bytes = new byte[count];
         in.get(bytes);
         return bytes;
+    }
+
+    private static Landmark landmark(ByteBuffer in) {
+        return new Landmark(in.getLong(), in.getLong(), in.getLong());
+    }
+
+    private static void put(ByteBuffer out, Landmark landmark) {
+        out.putLong(landmark.cluster()).putLong(landmark.term()).putLong(landmark.index());
     }
 
     private static byte flag(boolean set) {
@@ -101,12 +111,44 @@ sealed interface Frame {
         }
     }
 
-    record Ping(long sentAt) implements Frame {
+    /**
+     * Release 0.4.0 sends and reads only {@code sentAt}.
+     *
+     * @param recollects whether the caller takes {@link Reached}
+     */
+    record Ping(
+            long sentAt,
+            boolean recollects,
+            PeerClock.@Nullable Estimate clock,
+            @Nullable Landmark landmark) implements Frame {
         static final byte TYPE = 3;
 
         @Override
         public void writeTo(ByteBuffer out) {
-            out.put(TYPE).putLong(sentAt);
+            out.put(TYPE).putLong(sentAt).put(flag(clock != null));
+            if (clock != null) {
+                out.putLong(clock.atLeast()).putLong(clock.madeAt());
+            }
+            if (landmark != null) {
+                put(out, landmark);
+            }
+        }
+
+        private static Ping read(ByteBuffer in) {
+            long sentAt = in.getLong();
+            boolean recollects = in.hasRemaining();
+            var clock = recollects && in.get() != 0 ? new PeerClock.Estimate(in.getLong(), in.getLong()) : null;
+            return new Ping(sentAt, recollects, clock, in.hasRemaining() ? Frame.landmark(in) : null);
+        }
+    }
+
+    /** For the caller's {@link Recollections}. */
+    record Reached(Landmark landmark) implements Frame {
+        static final byte TYPE = 14;
+
+        @Override
+        public void writeTo(ByteBuffer out) {
+            put(out.put(TYPE), landmark);
         }
     }
 

@@ -18,6 +18,8 @@ final class Incoming extends Connection {
     private final Handshake handshake;
     private final Listener listener;
     private Frame.@Nullable Hello hello;
+    private boolean recollects;
+    private @Nullable Landmark announced;
     private long heardAt;
     private long pings;
     private long lastPingAt;
@@ -61,6 +63,14 @@ final class Incoming extends Connection {
     }
 
     private void onPing(Frame.Ping ping) {
+        PeerClock.Estimate clock = ping.clock();
+        if (clock != null && clock.atLeast() - heardAt > Standstills.LEAST_NANOS) {
+            loop.standstills().provedSince(clock.madeAt());
+        }
+        recollects = ping.recollects();
+        if (ping.landmark() != null) {
+            listener.recollections().takeBack(ping.landmark());
+        }
         pings++;
         previousPingAt = lastPingAt;
         lastPingAt = heardAt;
@@ -104,6 +114,7 @@ final class Incoming extends Connection {
     private void onRequest(Frame.Request request, long receivedAt) {
         var feedback = new Feedback();
         long late = receivedAt - request.dueAt();
+        feedback.takenAt(receivedAt);
         feedback.arrived(late);
         feedback.queued(loop.queuedPartOf(late));
         feedback.allow(settings.retryShare());
@@ -129,6 +140,14 @@ final class Incoming extends Connection {
         return reply instanceof Reply.Answer && !writable() ? new Reply.Unknown(Cause.OVERLOADED) : reply;
     }
 
+    private void announceLandmark() {
+        Landmark reached = recollects ? listener.recollections().reached() : null;
+        if (reached != null && !reached.equals(announced)) {
+            announced = reached;
+            send(new Frame.Reached(reached));
+        }
+    }
+
     private final class Responder implements Consumer<Reply> {
         private final int id;
         private final long receivedAt;
@@ -145,6 +164,7 @@ final class Incoming extends Connection {
             long now = loop.roughClock().nanos();
             // Past the deadline the caller has timed out, or is about to. Only an answer could still be of use.
             if (reply instanceof Reply.Answer || !context.deadline().expiredAt(now)) {
+                announceLandmark();
                 Feedback feedback = context.feedback();
                 long sinceLastSend = feedback.wasSentOn() ? Math.max(0, now - feedback.landedBy(now)) : -1;
                 send(new Frame.Response(

@@ -31,6 +31,7 @@ final class Link {
     private boolean watched;
     private @Nullable Outgoing current;
     private @Nullable Outgoing dialling;
+    private @Nullable PeerClock clock;
     private long dialledAt;
     private long missedAt;
     private boolean firstDial = true;
@@ -65,6 +66,12 @@ final class Link {
     /** Whether nothing is known about the peer yet, for better or worse. */
     boolean untried() {
         return firstDial;
+    }
+
+    /** That of the latest connection. It outlasts it, since a pause of either end may have closed it. */
+    @Nullable
+    PeerClock clock() {
+        return clock;
     }
 
     long madeAt() {
@@ -109,7 +116,7 @@ final class Link {
         Stream.of(current, dialling).filter(Objects::nonNull).toList().forEach(Connection::keysChanged);
     }
 
-    void established(Outgoing connection) {
+    void established(Outgoing connection, PeerClock its) {
         if (currentSpeaks()) {
             // The peer was only paused, and the calls on the old connection are about to be answered.
             connection.close();
@@ -117,6 +124,7 @@ final class Link {
         }
         Outgoing replaced = current;
         current = connection;
+        clock = its;
         dialling = null;
         firstDial = false;
         if (replaced != null) {

@@ -31,12 +31,20 @@ final class Links {
     private final Handshake handshake;
     private final WorkObserver observer;
     private final MapExchange maps;
+    private final Recollections recollections;
     private final Map<Peer, Link> byPeer = new HashMap<>();
     private final List<Link> watched = new ArrayList<>();
     private long tickedAt;
     private long liveCalls;
 
-    Links(TurnLoop loop, RpcSettings settings, Handshake handshake, WorkObserver observer, MapExchange maps) {
+    Links(
+            TurnLoop loop,
+            RpcSettings settings,
+            Handshake handshake,
+            WorkObserver observer,
+            MapExchange maps,
+            Recollections recollections) {
+        this.recollections = recollections;
         this.maps = maps;
         this.observer = observer;
         this.loop = loop;
@@ -53,6 +61,10 @@ final class Links {
             link.tick(loop.nanos(), 0);
         }
         return link;
+    }
+
+    Standstills standstills() {
+        return loop.standstills();
     }
 
     void countCall(Flow flow) {
@@ -114,7 +126,7 @@ final class Links {
         // Leaving from the node's own address lets firewalls tell the nodes of one machine apart.
         channel.config().setIpBindAddressNoPort(true);
         InetSocketAddress from = settings.self().sourceFor(link.peer().address());
-        var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer, maps);
+        var connection = new Outgoing(loop, channel, handshake, settings.self(), link, observer, maps, recollections);
         LinkTls tls = settings.tls();
         connection.attach(tls == null ? null : tls.client());
         loop.netty().register(channel);

@@ -29,6 +29,7 @@ final class Listener {
     private final RpcSettings settings;
     private final Handshake handshake;
     private final MapExchange maps;
+    private final Recollections recollections;
     private final Set<Incoming> connections = new HashSet<>();
     private Service handler = (call, done) -> done.accept(new Reply.Refused(Cause.UNAVAILABLE));
     private BiConsumer<Peer, byte[]> receiver = (from, message) -> {};
@@ -36,7 +37,8 @@ final class Listener {
     private Roster roster;
     private Standing standing = Standing.STANDBY;
 
-    Listener(TurnLoop loop, RpcSettings settings, Handshake handshake, MapExchange maps) {
+    Listener(TurnLoop loop, RpcSettings settings, Handshake handshake, MapExchange maps, Recollections recollections) {
+        this.recollections = recollections;
         this.maps = maps;
         this.roster = settings.roster();
         this.loop = loop;
@@ -46,6 +48,9 @@ final class Listener {
 
     ChannelFuture bind() {
         loop.every(SWEEP, this::closeAbandoned);
+        // What is on its way over these has deadlines from before the standstill, or from a caller who does not know of
+        // it.
+        loop.standstills().onNoticed(() -> List.copyOf(connections).forEach(Connection::close));
         return new ServerBootstrap()
                 .group(loop.netty())
                 .channel(EpollServerSocketChannel.class)
@@ -105,6 +110,10 @@ final class Listener {
 
     MapExchange maps() {
         return maps;
+    }
+
+    Recollections recollections() {
+        return recollections;
     }
 
     Callers callers() {

@@ -32,6 +32,11 @@ public interface Node {
         return Callers.NONE;
     }
 
+    /** A node outside a real cluster has no callers to recollect anything. */
+    default Recollections recollections() {
+        return new Recollections();
+    }
+
     Messenger messenger();
 
     WorkObserver observer();

@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that this node opened, and the calls in flight on it. */
 final class Outgoing extends Connection {
+    /** A peer's clock may have stood still for this long before a call's ping shows it. Prices have that much slack. */
+    private static final long UNCONFIRMED_NANOS = Duration.ofSeconds(2).toNanos();
+
     private record Pending(CallContext context, long sentAt, Consumer<Reply> done) {}
 
     private final TurnLoop loop;
@@ -18,6 +22,7 @@ final class Outgoing extends Connection {
     private final Link link;
     private final WorkObserver observer;
     private final MapExchange maps;
+    private final Recollections recollections;
     private final Heartbeat heartbeat;
     private final SlowStart slowStart;
     private final IdTable<Pending> pending = new IdTable<>();
@@ -25,6 +30,7 @@ final class Outgoing extends Connection {
     private Standing standing = Standing.STANDBY;
     private @Nullable Long stoodDownAt;
     private long nextExpiry;
+    private long pingedAheadAt;
 
     Outgoing(
             TurnLoop loop,
@@ -33,8 +39,11 @@ final class Outgoing extends Connection {
             Peer self,
             Link link,
             WorkObserver observer,
-            MapExchange maps) {
+            MapExchange maps,
+            Recollections recollections) {
         super(loop, channel);
+        this.recollections = recollections;
+        this.pingedAheadAt = loop.nanos();
         this.maps = maps;
         this.loop = loop;
         this.handshake = handshake;
@@ -73,6 +82,10 @@ final class Outgoing extends Connection {
 
     void call(Call call, long now, Consumer<Reply> done) {
         PeerClock clock = Objects.requireNonNull(peerClock, "not established");
+        if (now - clock.confirmedAt() > UNCONFIRMED_NANOS && now - pingedAheadAt > UNCONFIRMED_NANOS) {
+            pingedAheadAt = now;
+            ping(now);
+        }
         CallContext context = call.context();
         long deadline = context.deadline().nanos();
         if (pending.isEmpty() || deadline - nextExpiry < 0) {
@@ -139,6 +152,7 @@ final class Outgoing extends Connection {
             case Frame.Pong pong when trusted() -> onPong(pong, now);
             case Frame.Notice notice when trusted() -> onNotice(notice.standing(), now);
             case Frame.Response response when peerClock != null -> onResponse(response, now);
+            case Frame.Reached reached when trusted() -> recollections.keep(link.peer(), reached.landmark());
             case Frame.AboutMap news when trusted() -> maps.received(this, news);
             default -> reject("unexpected frame");
         }
@@ -161,7 +175,8 @@ final class Outgoing extends Connection {
     }
 
     private void ping(long now) {
-        send(new Frame.Ping(now));
+        PeerClock clock = link.clock();
+        send(new Frame.Ping(now, true, clock == null ? null : clock.estimate(now), recollections.keptFor(link.peer())));
         observer.sent(WorkObserver.Upkeep.HEARTBEATS);
     }
 
@@ -169,8 +184,12 @@ final class Outgoing extends Connection {
         standing = pong.standing();
         heartbeat.roundTrip(now - pong.pingSentAt());
         if (peerClock == null) {
-            peerClock = new PeerClock(pong.pingSentAt(), pong.sentAt(), now);
-            link.established(this);
+            PeerClock earlier = link.clock();
+            if (earlier != null) {
+                earlier.checkOwnClock(pong.sentAt(), now);
+            }
+            peerClock = new PeerClock(loop.standstills(), pong.pingSentAt(), pong.sentAt(), now);
+            link.established(this, peerClock);
         } else {
             peerClock.observe(pong.pingSentAt(), pong.sentAt(), pong.sentAt(), now);
         }

@@ -8,7 +8,7 @@ import java.time.Duration;
  * <p>A stamp is always made before it is read, so {@code stamp - readAt} is never more than the true
  * offset between the clocks. The largest such difference is therefore a safe translation: a deadline
  * can reach the peer a little early, but never late. Pauses and queues only make poorer samples.
- * The way out bounds the offset from above, which shows when the peer's clock has stood still.
+ * The way out bounds the offset from above. A sample beyond either bound shows that one of the clocks has stood still.
  *
  * <p>The same stamps measure queueing: whatever a frame took beyond the quickest recent one.
  */
@@ -16,13 +16,28 @@ final class PeerClock {
     /** NTP may slew a monotonic clock by 500 parts per million, and the two may go opposite ways. */
     private static final long DRIFT_DIVISOR = 1000;
 
+    /**
+     * What the peer's clock must show by now, unless it has stood still.
+     *
+     * @param madeAt the peer's stamp that this is counted from
+     */
+    record Estimate(long atLeast, long madeAt) {}
+
+    private final Standstills own;
     private final RecentMinimum outward;
     private final RecentMinimum inward;
     private long offset;
     private long offsetAt;
+    private long ceiling;
+    private long ceilingAt;
+    private long confirmedAt;
     private long latestInward;
 
-    PeerClock(long sentAt, long peerStamp, long now) {
+    PeerClock(Standstills own, long sentAt, long peerStamp, long now) {
+        this.own = own;
+        ceiling = peerStamp - sentAt;
+        ceilingAt = sentAt;
+        confirmedAt = sentAt;
         offset = peerStamp - now;
         offsetAt = now;
         outward = new RecentMinimum(peerStamp - sentAt, now);
@@ -32,6 +47,12 @@ final class PeerClock {
 
     /** Learns from one round trip, and returns how long the reply waited on its way back. */
     long observe(long sentAt, long peerReceivedAt, long peerSentAt, long now) {
+        boolean gained = checkOwnClock(peerSentAt, now);
+        if (gained || peerReceivedAt - sentAt - ceilingAt(sentAt) < 0) {
+            ceiling = peerReceivedAt - sentAt;
+            ceilingAt = sentAt;
+        }
+        confirmedAt = sentAt - confirmedAt > 0 ? sentAt : confirmedAt;
         boolean disproved = offsetAt(now) - (peerReceivedAt - sentAt) > 0;
         if (disproved || peerSentAt - now - offsetAt(now) > 0) {
             offset = peerSentAt - now;
@@ -41,6 +62,24 @@ final class PeerClock {
         latestInward = now - peerSentAt;
         inward.add(latestInward, now);
         return latestInward - inward.value();
+    }
+
+    /** Returns whether the stamp is later than any that the peer could have made by now, had both clocks run. */
+    boolean checkOwnClock(long peerStamp, long now) {
+        boolean gained = peerStamp - now - ceilingAt(now) > Standstills.LEAST_NANOS;
+        if (gained) {
+            own.provedSince(ceilingAt);
+        }
+        return gained;
+    }
+
+    Estimate estimate(long now) {
+        return new Estimate(noLaterThan(now), offsetAt + offset);
+    }
+
+    /** When the latest round trip began. What the peer's clock has done since then is not known. */
+    long confirmedAt() {
+        return confirmedAt;
     }
 
     /** An instant on the peer's clock that is not after the given one on ours. */
@@ -60,6 +99,10 @@ final class PeerClock {
 
     private long offsetAt(long instant) {
         return offset - Math.abs(instant - offsetAt) / DRIFT_DIVISOR;
+    }
+
+    private long ceilingAt(long instant) {
+        return ceiling + Math.abs(instant - ceilingAt) / DRIFT_DIVISOR;
     }
 
     /**

@@ -90,7 +90,8 @@ final class Route implements Service {
     @Override
     public void call(Call call, Consumer<Reply> done) {
         long now = loop.nanos();
-        if (call.context().deadline().expiredAt(now)) {
+        if (call.context().deadline().expiredAt(now)
+                || call.context().feedback().outlasted(links.standstills())) {
             done.accept(new Reply.Refused(Cause.EXPIRED));
             return;
         }

@@ -22,6 +22,7 @@ public final class RpcNode implements Node, AutoCloseable {
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final CallMetrics callMetrics = new CallMetrics(metrics);
     private final Map<Tier, Dependency> dependencies = new EnumMap<>(Tier.class);
+    private final Recollections recollections = new Recollections();
     private final Messenger messenger = new LinkMessenger();
 
     private final MapExchange maps;
@@ -38,8 +39,8 @@ public final class RpcNode implements Node, AutoCloseable {
         loop = new TurnLoop(settings.self().name(), settings.turnPause());
         roster = settings.roster();
         maps = new MapExchange(loop);
-        links = new Links(loop, settings, handshake, observer, maps);
-        listener = new Listener(loop, settings, handshake, maps);
+        links = new Links(loop, settings, handshake, observer, maps, recollections);
+        listener = new Listener(loop, settings, handshake, maps, recollections);
     }
 
     /** Starts the loop and listens on the node's address. Throws if the address cannot be had. */
@@ -154,6 +155,11 @@ public final class RpcNode implements Node, AutoCloseable {
     @Override
     public Callers callers() {
         return listener.callers();
+    }
+
+    @Override
+    public Recollections recollections() {
+        return recollections;
     }
 
     @Override

@@ -33,6 +33,7 @@ final class TurnLoop implements Loop {
     private long previousPoll = ElapsedClock.SHARED.nanos();
     private double pressure = 1;
     private final Suspensions suspensions = new Suspensions(this, InstantSource.system());
+    private final Standstills standstills = new Standstills(this);
 
     TurnLoop(String name, Duration turnPause) {
         leastPauseNanos = turnPause.toNanos();
@@ -108,7 +109,11 @@ final class TurnLoop implements Loop {
 
     @Override
     public boolean missedTimeSince(long instant) {
-        return suspensions.anySince(instant);
+        return suspensions.anySince(instant) || standstills.anySince(instant);
+    }
+
+    Standstills standstills() {
+        return standstills;
     }
 
     @Override

@@ -19,7 +19,7 @@ class ElapsedClockTest {
     @Test
     void aDeadlineFromBeforeASuspensionHasPassedHereAndAtAPeerThatWasHeardSince() {
         // The peer is never suspended, so its clock runs with the boot clock.
-        var peer = new PeerClock(clock.nanos(), boot, clock.nanos());
+        var peer = new PeerClock(new Standstills(clock), clock.nanos(), boot, clock.nanos());
         Deadline deadline = Deadline.after(Duration.ofSeconds(2), clock);
         long atThePeer = boot + 2_000 * MILLI;
 

@@ -90,7 +90,8 @@ class RestingLinkTest {
                 PEER,
                 from,
                 WorkObserver.NONE,
-                new MapExchange(loop)));
+                new MapExchange(loop),
+                new Recollections()));
         return dialled.getLast();
     }
 

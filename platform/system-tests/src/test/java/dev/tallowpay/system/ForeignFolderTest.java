@@ -86,6 +86,7 @@ class ForeignFolderTest {
                 // Or the shard would know that it has gone back, and begin no second life.
                 Files.deleteIfExists(dir.resolve("own/seats/store-" + i + ".watermark"));
             }
+            stores.restartCallers();
             stores.start(0, 1, 2);
             stores.topUp("own", 10);
             stores.stop(0, 1, 2);

@@ -57,8 +57,9 @@ class RolledBackShardTest {
             }
 
             awaitLossGauge(cluster, PAYEES, 0);
-            // With their watermarks, so that only the payers can tell.
+            // With their watermarks and their callers' memory, so that only the payers can tell.
             control.stop(replicas(control, PAYEES));
+            new Stores(cluster).restartCallers();
             for (Slot store : replicas(control, PAYEES)) {
                 String watermark = store.name() + ".watermark";
                 Files.copy(
@@ -77,6 +78,40 @@ class RolledBackShardTest {
         }
     }
 
+    @Test
+    void theLedgerBearsWitnessWhenEveryStoreHostGoesBack() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster control = cluster.control();
+            cluster.write(MERCHANT, "PUT /v1/products/tea", "price", "{\"price\": 1}");
+            control.stop(control.slots(Tier.STORE));
+            for (Slot store : control.slots(Tier.STORE)) {
+                Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
+            }
+            Folders.copy(control.dir().resolve("seats"), dir.resolve("oldseats"));
+            control.up();
+            assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", "paid", CHECKOUT)
+                            .status())
+                    .isEqualTo(201);
+
+            control.kill(control.slots(Tier.STORE));
+            Folders.delete(control.dir().resolve("seats"));
+            Folders.copy(dir.resolve("oldseats"), control.dir().resolve("seats"));
+            restore(control, 0, "old");
+
+            await(() -> {
+                Answer answer = cluster.attempt(cluster.gateway(0), SHOPPER, "GET /v1/keys/paid", "", "");
+                assertThat(answer.status()).as("%s", answer).isNotEqualTo(200);
+                return answer.body().path("code").asText().equals("history_lost");
+            });
+            Shell.tallowpay("accept-loss", "--dir", control.dir(), 0).ok();
+            control.stop(control.slots(Tier.STORE));
+            control.up();
+            assertThat(cluster.write(SHOPPER, "POST /v1/checkouts", "next", CHECKOUT)
+                            .status())
+                    .isEqualTo(201);
+        }
+    }
+
     /** Their watermarks go back too, and their only other witness is down, so they cannot know. */
     private void thePayersCallNoKeyOpenBeforeTheyHearOfTheirRollback(TestCluster cluster) throws IOException {
         Cluster control = cluster.control();
@@ -85,6 +120,7 @@ class RolledBackShardTest {
         String topUp = "{\"shopper\": \"%s\", \"amount\": 1}".formatted(payee);
         long before = cluster.balance("shopper:" + payee);
         control.stop(control.slots(Tier.STORE));
+        new Stores(cluster).restartCallers();
         Folders.delete(control.dir().resolve("seats"));
         Folders.copy(dir.resolve("oldseats"), control.dir().resolve("seats"));
         restore(control, PAYERS, "old");

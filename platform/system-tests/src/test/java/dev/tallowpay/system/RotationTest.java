@@ -91,6 +91,33 @@ class RotationTest extends CommandTest {
     }
 
     @Test
+    void aGatewayWhoseHostMissedARetirementDoesNotTakeTheOldKey() throws IOException {
+        initThreeHosts(1);
+        upOnHosts("a", "b", "c");
+        Path a = dir.resolve("a");
+        Cluster front = Cluster.open(a);
+        String old = front.token("shopper:ann", Duration.ofHours(1));
+        List<Path> hosts = List.of(a, dir.resolve("b"), dir.resolve("c"));
+        for (Path host : hosts) {
+            Files.writeString(host.resolve("token.key.next"), NEW_KEY);
+        }
+        for (Path host : hosts) {
+            tallowpay("rotate", "--dir", host, "token").ok();
+        }
+        tallowpay("down", "--dir", hosts.get(1)).ok();
+        upOnHosts("b");
+        assertThat(statuses(front, old)).as("before the retirement").containsExactly("200", "200");
+
+        tallowpay("down", "--dir", hosts.get(1)).ok();
+        tallowpay("rotate", "--dir", a, "token", "--retire").ok();
+        upOnHosts("b");
+
+        assertThat(statuses(front, front.token("shopper:ann", Duration.ofHours(1))))
+                .containsExactly("200", "200");
+        assertThat(statuses(front, old)).containsExactly("401", "401");
+    }
+
+    @Test
     void aGatewayAsksFromItsOwnAddressAndSaysWhyItRefusesMeanwhile() throws IOException {
         initThreeHosts(1);
         Cluster a = Cluster.open(dir.resolve("a")).onHost("a");
@@ -180,6 +207,7 @@ class RotationTest extends CommandTest {
                 .map(url -> Shell.run(
                                 "curl",
                                 "-s",
+                                "--insecure",
                                 "--noproxy",
                                 "*",
                                 "--retry",

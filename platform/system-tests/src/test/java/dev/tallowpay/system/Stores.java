@@ -44,6 +44,14 @@ record Stores(TestCluster cluster) {
         control().start(IntStream.of(indexes).mapToObj(this::get).toList());
     }
 
+    /** They would bear witness to a rollback. */
+    void restartCallers() {
+        for (Tier tier : List.of(Tier.LEDGER, Tier.PRICING)) {
+            control().kill(control().slots(tier));
+            control().start(control().slots(tier));
+        }
+    }
+
     void awaitReady(int... indexes) {
         for (int index : indexes) {
             Eventually.until(

@@ -204,8 +204,9 @@ final class FlowAdmission implements Backlog.Outlet {
     /** @param comesBack whether a tier should refuse it however late, rather than keep it until its own way is open */
     private static CallContext context(Job job, boolean comesBack, boolean retry, boolean probe, Claim claim) {
         Deadline refuseBy = comesBack ? job.deadline() : CallContext.refuseByFor(job.arrivedAt());
-        return new CallContext(
-                job.head().flow(), job.deadline(), refuseBy, job.trace(), retry, probe, new Feedback(), claim);
+        var feedback = new Feedback();
+        feedback.takenAt(job.arrivedAt());
+        return new CallContext(job.head().flow(), job.deadline(), refuseBy, job.trace(), retry, probe, feedback, claim);
     }
 
     private enum Origin {

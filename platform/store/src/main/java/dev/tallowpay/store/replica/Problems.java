@@ -23,6 +23,9 @@ final class Problems {
             case DISPUTED ->
                 "the data folders of " + shard + " hold different histories, and no two agree on which is the shard's."
                         + " Put the right folders back";
+            case CONTESTED ->
+                "two data folders of " + shard + " hold writes that the third went on without. If the newest data of"
+                        + " those two has been put back, stop the third, and start it on an empty folder";
             case TWO_EMPTY ->
                 "two of the three data folders of " + shard + " are empty or refused, and the third may lack writes"
                         + " that those two acknowledged. Check the mounts, and put one of them back"

@@ -73,6 +73,8 @@ public final class Replica implements Role {
     private final Snapshots snapshots;
     private final Repair repair;
     private final Ticker ticker;
+    private final Watermark watermark;
+    private final Hearing hearing;
     private final Probation probation;
     private final StoreConsole console;
     private final ReplicaMetrics metrics;
@@ -100,7 +102,7 @@ public final class Replica implements Role {
         // All that the disk can fail is above, so that a start can be repeated.
         peers = new Peers(node, folder.seat());
         reachability = new Reachability(node, peers);
-        Watermark watermark = new Watermark(
+        watermark = new Watermark(
                 new WatermarkFile(settings.watermark(), folder.seat().cluster()));
         applier = new Applier(state, log.base(), custody, watermark, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
@@ -112,7 +114,8 @@ public final class Replica implements Role {
                 Openings.through(lineage, Math.max(log.last().index(), state.appliedIndex())),
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
-        raft.recallCommitted(watermark.position());
+        hearing = new Hearing(node, watermark, folder.seat().cluster());
+        recallCommitted();
         ages = new DiskAges(folder.ages(), raft, peers, this::post);
         metrics = new ReplicaMetrics(node.metrics());
         Writes writes = new Writes(node, raft, backlog, metrics);
@@ -155,7 +158,11 @@ public final class Replica implements Role {
     private void listen() {
         node.serve(console.handler());
         peers.onMessage((from, message) -> handle(() -> {
+            if (!hearing.over()) {
+                return;
+            }
             probation.hear(from, message);
+            recallCommitted();
             raft.receive(from, message);
             if (message.hasAges()) {
                 ages.hear(message.getAges());
@@ -166,6 +173,12 @@ public final class Replica implements Role {
             }
         }));
         ticker.start(() -> handle(this::tick));
+    }
+
+    private void recallCommitted() {
+        if (!raft.admitted()) {
+            raft.recallCommitted(watermark.position());
+        }
     }
 
     private void take(Call call, Consumer<Reply> done) {
@@ -236,7 +249,10 @@ public final class Replica implements Role {
 
     private void tick() {
         ticked = true;
-        raft.tick();
+        hearing.tick();
+        if (hearing.over()) {
+            raft.tick();
+        }
         repair.tick(loop.nanos());
         ages.tick();
         reachability.tick();

@@ -84,16 +84,51 @@ class WatermarkTest {
 
         restartAll(replica -> {
             if (replica.self().index() < 2) {
-                putBack(replica, "newest");
-                // As after a crash, only the log has the last writes.
-                Path state = shard.dataDir(replica.self()).resolve("state");
-                Folders.delete(state);
-                Folders.copy(copies.resolve("old" + replica.self().name()).resolve("state"), state);
+                putBackNewestAsAfterACrash(replica);
             }
         });
 
         assertThat(write("second")).isEqualTo(Decision.State.APPLIED);
         assertThat(shard.count()).isEqualTo(2);
+    }
+
+    @Test
+    void withoutWatermarksNeitherSideIsOverwritten() throws IOException {
+        write("second");
+        awaitFollowers();
+        restartAll(replica -> {
+            copy(replica, "newest");
+            putBack(replica, "old");
+        });
+        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
+        awaitFollowers();
+
+        restartAll(replica -> {
+            Files.deleteIfExists(StoreSettings.in(shard.dataDir(replica.self())).watermark());
+            if (replica.self().index() < 2) {
+                putBackNewestAsAfterACrash(replica);
+            }
+        });
+        eventually()
+                .until(() -> shard.replicas().stream()
+                        .anyMatch(
+                                replica -> replica.serving() || replica.status().containsKey("problem")));
+        assertThat(shard.replicas()).noneMatch(TestReplica::serving);
+        restartAll(replica -> {
+            if (replica.self().index() == 2) {
+                Folders.delete(shard.dataDir(replica.self()));
+            }
+        });
+
+        assertThat(shard.count()).isEqualTo(2);
+    }
+
+    private void putBackNewestAsAfterACrash(TestReplica replica) throws IOException {
+        putBack(replica, "newest");
+        // Only the log has the last writes.
+        Path state = shard.dataDir(replica.self()).resolve("state");
+        Folders.delete(state);
+        Folders.copy(copies.resolve("old" + replica.self().name()).resolve("state"), state);
     }
 
     @Test

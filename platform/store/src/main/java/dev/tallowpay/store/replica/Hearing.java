@@ -1,0 +1,61 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.rpc.Landmark;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Recollections;
+import dev.tallowpay.rpc.Tier;
+
+/**
+ * Raises the {@link Watermark} to what the callers {@linkplain Recollections recollect}, which outlasts a host that goes back
+ * as a whole. A replica that has started hears them before it speaks to its peers: once the group has taken a write, nothing
+ * tells an earlier loss from one that was accepted. Use on the loop.
+ */
+final class Hearing {
+    /** A caller that is looking for a leader dials ten times a second. */
+    private static final int LEAST_TICKS = 5;
+
+    /** Any other dials once a second. A ledger that takes longer is down or cut off, and must not stop the group. */
+    private static final int MOST_TICKS = 25;
+
+    private final Node node;
+    private final Watermark watermark;
+    private final long cluster;
+    private Position announced = Position.ORIGIN;
+    private Landmark landmark;
+    private int ticks;
+    private boolean over;
+
+    Hearing(Node node, Watermark watermark, long cluster) {
+        this.node = node;
+        this.watermark = watermark;
+        this.cluster = cluster;
+        landmark = new Landmark(cluster, 0, 0);
+        over = node.roster().tier(Tier.LEDGER).isEmpty();
+        node.recollections().announce(this::landmark);
+    }
+
+    boolean over() {
+        return over;
+    }
+
+    void tick() {
+        node.recollections()
+                .handedBack(cluster)
+                .ifPresent(reached -> watermark.raise(new Position(reached.index(), reached.term())));
+        over = over || ++ticks >= MOST_TICKS || (ticks >= LEAST_TICKS && everyLedgerHasSpoken());
+    }
+
+    private boolean everyLedgerHasSpoken() {
+        return node.callers().heard().containsAll(node.roster().tier(Tier.LEDGER));
+    }
+
+    private Landmark landmark() {
+        Position mark = watermark.position();
+        if (!mark.equals(announced)) {
+            announced = mark;
+            landmark = new Landmark(cluster, mark.term(), mark.index());
+        }
+        return landmark;
+    }
+}

@@ -6,4 +6,10 @@
 
 **Cause.** `KeyPrints.fit` ignores a key that a gateway accepts beyond the cluster's.
 
-**Still open.** `status` on another host names it, which is no fix. `harness/finds/seats-returning-gateway-takes-retired-key/run` shows it.
+**Fix.** A starting gateway already asks the store's hosts about its key. One whose host has replaced the gateway's outgoing key, and no longer accepts it, now says so, and the gateway stops accepting it before it judges any token.
+
+That a host merely lacks the key is not enough: it may have been given only the current one. Ending the gateway was rejected, since one that restarts between two hosts' `--retire` would stay down.
+
+**Test.** `RotationTest.aGatewayWhoseHostMissedARetirementDoesNotTakeTheOldKey`, and the script.
+
+**Cost.** None in speed. A gateway that keeps running still needs the command on its own host.

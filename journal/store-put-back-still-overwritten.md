@@ -6,4 +6,10 @@
 
 **Cause.** `Raft.recallCommitted` has only the watermark to tell it that those entries were committed.
 
-**Still open.** No further fix has been tried. Emptying the third replica first avoids it; the manual says so, and the message of `up` does not. `harness/finds/store-put-back-still-overwritten/run` shows it.
+**Fix.** A replica that starts takes no part while two voters hold an entry that the third has gone on without (`Obstacle.CONTESTED`), and tells the operator to empty the third. It also counts its peers' and callers' watermarks as its own.
+
+Refusing the third outright was rejected. After the run in figure 8 of the Raft paper, one old disk gives the same three logs, and then the third is the one that is right. Nothing in the logs tells the two cases apart, so the group stops and destroys neither.
+
+**Test.** `WatermarkTest.withoutWatermarksNeitherSideIsOverwritten`. The script now restarts the callers too, which would otherwise hide the bug.
+
+**Cost.** In that rare run a group waits for an operator, where it used to go on.

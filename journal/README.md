@@ -313,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
 - [A gateway on a machine with two addresses can refuse everything](seats-key-check-from-other-address.md)
 - [A rotation in a copy of the folder retires the original's key in its backups](seats-clone-poisons-backups.md)
+- [A rotation on a clone of the machine replaced the original's key in its backups](seats-cloned-machine-poisons-backups.md)
 - [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
 - [A gateway host that missed a retirement went unseen](missed-retirement-goes-unseen.md)
 - [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)

@@ -12,4 +12,4 @@ A later backup alone is not enough: it may come from a host that missed the reti
 
 **Test.** `RestoreTest.aRotationInACopyOfTheFolderNeverReplacesTheOriginalsKey`, which failed before. The script is unchanged.
 
-**Cost.** A folder that was moved and then rotated is taken for a possible copy until its next backup. A block-level clone of a machine has the same author, so its rotation counts for any backup folder that it shares with the original, until the original's next backup.
+**Cost.** A folder that was moved and then rotated is taken for a possible copy until its next backup. A clone of the whole machine had the same author, which was [fixed later](seats-cloned-machine-poisons-backups.md).

@@ -3,6 +3,7 @@ package dev.tallowpay.system;
 import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.TokenKeyFiles;
@@ -120,6 +121,38 @@ class RestoreTest extends CommandTest {
             asUser("ann", "backup", "--dir", d, "--out", b);
             assertThat(restoredKeys("ann", b, "later")).isEqualTo(original);
         }
+    }
+
+    /** The same folder, seen with another network card, is what a clone of the machine's disk has. */
+    @Test
+    void aRotationOnACloneOfTheMachineNeverReplacesTheOriginalsKey() throws IOException {
+        Shell.require("unshare");
+        assumeTrue(
+                System.getenv("TALLOWPAY_REQUIRE_TOOLS") != null
+                        || onClone("true").exitCode() == 0,
+                "needs a mount namespace");
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        TokenKeyFiles original = TokenKeyFiles.of(Cluster.open(d));
+        onClone("./tallowpay", "rotate", "--dir", d, "token").ok();
+        onClone("./tallowpay", "rotate", "--dir", d, "token", "--retire").ok();
+        Folders.delete(d);
+
+        assertThat(chosenKeys("eve", b, "d", "new")).isEqualTo(original);
+    }
+
+    private static Shell.Result onClone(Object... command) {
+        String anotherCard = """
+                mount -t tmpfs none /sys/class/net
+                mkdir -p /sys/class/net/eth0/device
+                echo 00:00:5e:00:53:02 > /sys/class/net/eth0/address
+                exec "$@"
+                """;
+        Stream<Object> prefix = Stream.of("unshare", "--map-root-user", "--mount", "sh", "-ec", anotherCard, "sh");
+        return Shell.run(Stream.concat(prefix, Stream.of(command)).toArray());
     }
 
     /** Each host's folder is put at the one path in turn. */

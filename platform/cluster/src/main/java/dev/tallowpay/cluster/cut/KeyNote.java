@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a cluster's folder last said of its token keys. Its fields are the format of the file.
  *
- * @param author tells the folder from its copies, and from other hosts' folders with the same path
+ * @param author tells the folder from its copies, from that of a cloned machine, and from other hosts' folders with the same path
  * @param at when it said so
  * @param confirmed when a backup last found that all running gateways accept exactly the folder's keys
  * @param held the fingerprints of the keys that it accepted
@@ -38,10 +38,11 @@ record KeyNote(
 
     static String authorOf(Cluster cluster) throws IOException {
         // Not the device, whose number may change at a boot.
-        return "%s %s %s %s"
+        return "%s %s %s %s %s"
                 .formatted(
                         cluster.id(),
                         cluster.host().orElse(""),
+                        MachinePrint.of(Path.of("/")),
                         Files.getAttribute(cluster.dir(), "unix:ino"),
                         cluster.dir());
     }

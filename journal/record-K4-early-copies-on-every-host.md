@@ -17,4 +17,8 @@
 **Still open: new machines.** If the store's machines are new as well, or have no state directory that lasts, and no other host has its folder, nothing is left that the first start has changed.
 Files, commands and every host's answers are then those of the true first start, which must begin. The clients' tokens do not help, for they can be minted before it.
 Only the clock differs, and the operator's knowledge. A permit that expires would stop a late first start and miss an early second one. A further option to the first `up` would break
-the documented first start, and a script that sets machines up would give it both times. `harness/finds/record-K4-early-copies-on-new-machines/run` shows it.
+the documented first start, and a script that sets machines up would give it both times.
+The two runs can be made equal byte for byte: in one, the hand-out is first started today; in the other, it was also started yesterday on machines that are gone. Whatever a rule does in the second, it does in the first.
+Evidence that a shard is new would have to come from something that the first start changes and that outlasts every machine, and the product has no such service. Refusing where the state directory cannot be written
+would only stop first starts in read-only containers: a new machine's is writable and empty.
+ `harness/finds/record-K4-early-copies-on-new-machines/run` shows it.

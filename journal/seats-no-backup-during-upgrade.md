@@ -9,4 +9,4 @@
 **Fix.** A cut has an old leader put a move of no slots through its log, which proves as well that it still leads, and then reads its commit index. So `backup` and `books` work at any point of an upgrade.
 A change of the map needs votes, which old nodes cannot give. If those are missing, or `--without` names a host whose old nodes answer, the command says to restart them first.
 
-**Test.** `OldNodesTest`, whose stand-ins answer as 0.4.0 does. The script runs the real release.
+**Test.** `OldNodesTest`, whose stand-ins answer as 0.4.0 does. Each of its two cases was later seen to fail with its half of the fix taken out. The script runs the real release.

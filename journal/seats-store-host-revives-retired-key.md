@@ -8,4 +8,4 @@
 
 **Fix.** The outgoing key is not believed. `apply` refuses on a host whose key is not the gateways', as 0.4.0 did.
 
-**Tests.** `TokenKeyWitnessTest.aKeyThatTheFirstGatewayWasAboutToRetireIsNotBelieved` failed before. `RotationTest.aStoreHostThatWasLeftWithARetiredKeyGoesByTheGateways` has the refusal.
+**Tests.** `TokenKeyWitnessTest.aKeyThatTheFirstGatewayWasAboutToRetireIsNotBelieved` failed before. `RotationTest.aStoreHostThatWasLeftWithARetiredKeyGoesByTheGateways` has the refusal, and was later seen to fail with that check taken out of `apply`.

@@ -60,7 +60,7 @@ final class Agreement {
         int version = base.version() + 1;
         Map<Voter, Vote> looks = hosts.apply(Motion.look(version));
         Electorate all = Electorate.of(base);
-        Electorate voters = all.given(looks.keySet(), gone);
+        Electorate voters = all.given(looks, gone);
         long highest = looks.values().stream().mapToLong(Vote::highest).max().orElse(0);
         Optional<Outcome> obstacle = obstacle(base, voters, looks, highest);
         if (obstacle.isPresent()) {
@@ -104,14 +104,13 @@ final class Agreement {
         if (rival.isPresent() || later.isPresent()) {
             return rival.or(() -> later);
         }
-        if (!voters.isMajority(votes.keySet())) {
+        if (!voters.canDecide(votes)) {
             return Optional.of(new NoMajority(Voter.names(voters.hostsBut(votes.keySet()))));
         }
-        Set<Voter> inFavour = votes.entrySet().stream()
+        Map<Voter, Vote> inFavour = votes.entrySet().stream()
                 .filter(vote -> vote.getValue().highest() <= ballot)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
-        return voters.isMajority(inFavour) ? Optional.empty() : Optional.of(new Outbid());
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        return voters.canDecide(inFavour) ? Optional.empty() : Optional.of(new Outbid());
     }
 
     /** It may have been decided already, by a command that did not live to say so. */

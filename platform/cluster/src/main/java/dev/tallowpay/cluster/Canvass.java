@@ -36,6 +36,8 @@ final class Canvass {
     /** Those of this folder's hosts that a majority needs, and on which no node answers. */
     private List<Voter> spokenFor = List.of();
 
+    private List<Voter> forgetful = List.of();
+
     Canvass(Cluster cluster, Consoles consoles) {
         this.cluster = cluster;
         this.consoles = consoles;
@@ -58,20 +60,29 @@ final class Canvass {
                 .toList();
         speakers.clear();
         Map<Voter, Vote> votes = ask(first, motion);
-        if (!electorate.isMajority(votes.keySet())) {
+        if (!electorate.canDecide(votes)) {
             votes.putAll(ask(
                     electorate.hostsBut(votes.keySet()).stream()
                             .flatMap(host -> nodesOf(base, host))
                             .toList(),
                     motion));
         }
-        spokenFor = electorate.isMajority(votes.keySet())
+        spokenFor = electorate.canDecide(votes)
                 ? List.of()
                 : electorate.hostsBut(votes.keySet()).stream()
                         .filter(host -> nodesOf(base, host).anyMatch(cluster::keepsSeat))
                         .toList();
         votes.putAll(castHere(spokenFor, motion));
+        forgetful = votes.entrySet().stream()
+                .filter(vote -> vote.getValue().forgetful())
+                .map(Map.Entry::getKey)
+                .toList();
         return votes;
+    }
+
+    /** The hosts that had lost votes at the last look. */
+    List<String> forgetful() {
+        return Voter.names(forgetful);
     }
 
     /** The nodes that answered last. */

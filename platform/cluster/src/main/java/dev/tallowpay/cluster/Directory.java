@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.node.map.Motion;
+import dev.tallowpay.node.map.Vote;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
@@ -113,10 +114,10 @@ public final class Directory {
     public Optional<String> lackOfMajority() {
         ClusterMap map = cluster.map();
         Electorate electorate = Electorate.of(map);
-        Set<Voter> answering = canvass.put(map, Motion.look(map.version() + 1)).keySet();
-        return electorate.isMajority(answering)
+        Map<Voter, Vote> answering = canvass.put(map, Motion.look(map.version() + 1));
+        return electorate.canDecide(answering)
                 ? Optional.empty()
-                : Optional.of(minority(Voter.names(electorate.hostsBut(answering))));
+                : Optional.of(minority(Voter.names(electorate.hostsBut(answering.keySet()))));
     }
 
     /** If some node holds a map of another history than this folder's: where, and the way on. */
@@ -163,11 +164,16 @@ public final class Directory {
                             + " have them all. Mend the network, or run 'up' there. If their data is lost, restore a backup.")
                     .formatted(String.join(", ", silent));
         }
-        return ("A change needs the hosts that have most of the store's replicas, and no node answers on %s. They may be"
-                        + " serving beyond a cut in the network: mend it, or start their nodes.%nOnly if those machines are"
-                        + " switched off, and stay so until the command has ended, give 'replace' or 'apply' the option"
-                        + " --without %s. If they are running, that splits the cluster, and one side's confirmed writes are lost.")
-                .formatted(String.join(", ", silent), String.join(",", silent));
+        String uncounted = canvass.forgetful().isEmpty()
+                ? ""
+                : "The map/ of %s has gone back to an old copy, so it does not count. "
+                        .formatted(String.join(", ", canvass.forgetful()));
+        return uncounted
+                + ("A change needs the hosts that have most of the store's replicas, and no node answers on %s. They may be"
+                                + " serving beyond a cut in the network: mend it, or start their nodes.%nOnly if those machines are"
+                                + " switched off, and stay so until the command has ended, give 'replace' or 'apply' the option"
+                                + " --without %s. If they are running, that splits the cluster, and one side's confirmed writes are lost.")
+                        .formatted(String.join(", ", silent), String.join(",", silent));
     }
 
     /** If some of these hosts run nodes that answer, but are too old to vote. */

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.UserState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,12 @@
 package dev.tallowpay.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.files.Sha256;
+import dev.tallowpay.files.UserState;
 import dev.tallowpay.node.map.BallotBox;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Machine;
@@ -15,6 +18,7 @@ import dev.tallowpay.node.map.Vote;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +49,8 @@ class AgreementTest {
     Path dir;
 
     @BeforeEach
-    void giveEachHostTheFirstMap() {
+    void giveEachHostTheFirstMap() throws IOException {
+        nameTheCluster();
         HOSTS.forEach(host -> tell(host, first));
     }
 
@@ -110,16 +116,92 @@ class AgreementTest {
         assertThatThrownBy(() -> assertNotBothMade(onA, onB)).isInstanceOf(AssertionError.class);
     }
 
+    @Test
+    void aHostThatStartsFromAnOldMapDecidesNothingBehindTheBackOfItsEarlierMajority() throws IOException {
+        ClusterMap withA = changeThatCForgets();
+
+        assertThat(attempt(reseat(0, "b"), Set.of(), "b", "c")).isEqualTo(new Agreement.NoMajority(List.of("a")));
+        assertThat(attempt(reseat(0, "b"), Set.of(), "a", "b", "c")).isEqualTo(new Agreement.Overtaken(withA));
+    }
+
+    @Test
+    void aHostWithAnOldMapCountsAgainOnceItHasCaughtUp() throws IOException {
+        ClusterMap agreed = changeThatCForgets();
+        HOSTS.forEach(host -> tell(host, agreed));
+
+        assertThat(new Agreement(reseat(1, "c"), Set.of(), random)
+                        .attempt(agreed, motion -> votes(List.of("b", "c"), motion)))
+                .isInstanceOf(Agreement.Made.class);
+    }
+
+    @Test
+    void aHostWithAnOldMapCountsOnTheOperatorsWord() throws IOException {
+        changeThatCForgets();
+
+        assertThat(made(attempt(reseat(0, "b"), Set.of("a"), "b", "c"))
+                        .lineage()
+                        .breaks())
+                .hasSize(1);
+    }
+
+    @Test
+    void hostsThatAllWentBackDecideTogether() throws IOException {
+        for (String host : HOSTS) {
+            save(host);
+        }
+        made(attempt(reseat(1, "a"), Set.of(), "a", "b", "c"));
+        for (String host : HOSTS) {
+            putBack(host);
+        }
+
+        assertThat(attempt(reseat(0, "b"), Set.of(), "a", "b", "c")).isInstanceOf(Agreement.Made.class);
+    }
+
+    @Test
+    void anotherClusterInTheSamePlaceHasForgottenNothing() throws IOException {
+        save("a");
+        changeThatCForgets();
+        putBack("a");
+        nameTheCluster();
+
+        assertThat(attempt(reseat(0, "b"), Set.of(), "b", "c")).isInstanceOf(Agreement.Made.class);
+    }
+
     /** A known issue: nothing on b or c then tells that c has voted. */
     @Test
-    void expectedToFailAHostThatStartsFromAnOldMapGivesAVersionOneMap() throws IOException {
-        Folders.copy(dir.resolve("c"), dir.resolve("old"));
+    void expectedToFailAMachineThatGoesBackAsAWholeGivesAVersionOneMap() throws IOException {
+        save("c");
         Agreement.Outcome withA = attempt(reseat(1, "a"), Set.of(), "a", "c");
-        Folders.delete(dir.resolve("c"));
-        Folders.copy(dir.resolve("old"), dir.resolve("c"));
+        putBack("c");
+        Folders.delete(UserState.dir()
+                .resolve("votes")
+                .resolve(Sha256.of((Files.readString(dir.resolve("cluster.id")) + " "
+                                + dir.resolve("c").toRealPath())
+                        .getBytes(UTF_8))));
         Agreement.Outcome withB = attempt(reseat(0, "b"), Set.of(), "b", "c");
 
         assertThatThrownBy(() -> assertNotBothMade(withA, withB)).isInstanceOf(AssertionError.class);
+    }
+
+    /** It leaves a seat on each host. */
+    private ClusterMap changeThatCForgets() throws IOException {
+        save("c");
+        ClusterMap agreed = made(attempt(reseat(0, "a"), Set.of(), "a", "c"));
+        putBack("c");
+        return agreed;
+    }
+
+    private void save(String host) throws IOException {
+        Folders.copy(dir.resolve(host), dir.resolve("old-" + host));
+    }
+
+    private void putBack(String host) throws IOException {
+        Folders.delete(dir.resolve(host));
+        Folders.copy(dir.resolve("old-" + host), dir.resolve(host));
+    }
+
+    private void nameTheCluster() throws IOException {
+        Files.writeString(dir.resolve("cluster.id"), UUID.randomUUID().toString());
     }
 
     private static void assertNotBothMade(Agreement.Outcome one, Agreement.Outcome other) {

@@ -20,22 +20,36 @@ import java.util.stream.Stream;
 public final class BallotBox {
     private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)\\.(promise|proposal)");
 
-    private record Paper(Path file, int version, long ballot, boolean proposal) {}
+    private record Paper(Path file, int version, long ballot, boolean proposal) {
+        boolean isNamedAs(Paper other) {
+            return version == other.version && ballot == other.ballot && proposal == other.proposal;
+        }
+    }
 
     private final MapFolder maps;
     private final Path dir;
+    private final VoteReceipts receipts;
 
     public BallotBox(MapFolder maps) {
         this.maps = maps;
         dir = maps.dir().resolve(".votes");
+        receipts = new VoteReceipts(maps);
     }
 
     public Vote cast(Motion motion) throws IOException {
+        // Read first: the paper of each was written before it.
+        List<Paper> given = named(receipts.list());
         if (!motion.isLook()) {
             String kind = motion.proposal().isPresent() ? "proposal" : "promise";
+            String name = motion.version() + "-" + motion.ballot() + "." + kind;
             MapFolder.write(
-                    dir.resolve(motion.version() + "-" + motion.ballot() + "." + kind),
-                    motion.proposal().map(MapText::format).orElse(""));
+                    dir.resolve(name), motion.proposal().map(MapText::format).orElse(""));
+            receipts.add(
+                    name,
+                    given.stream()
+                            .filter(paper -> paper.version < motion.version())
+                            .map(Paper::file)
+                            .toList());
         }
         List<Paper> all = papers();
         List<Paper> papers =
@@ -50,7 +64,10 @@ public final class BallotBox {
                 held,
                 papers.stream().mapToLong(Paper::ballot).max().orElse(0),
                 last.map(Paper::ballot).orElse(0L),
-                accepted);
+                accepted,
+                given.stream()
+                        .anyMatch(paper ->
+                                paper.version > held.version() && all.stream().noneMatch(paper::isNamedAs)));
     }
 
     private void discard(List<Paper> decided) throws IOException {
@@ -76,14 +93,19 @@ public final class BallotBox {
             return List.of();
         }
         try (Stream<Path> files = Files.list(dir)) {
-            return files.map(file -> NAME.matcher(String.valueOf(file.getFileName())))
-                    .filter(Matcher::matches)
-                    .map(name -> new Paper(
-                            dir.resolve(name.group()),
-                            Integer.parseInt(name.group(1)),
-                            Long.parseLong(name.group(2)),
-                            name.group(3).equals("proposal")))
-                    .toList();
+            return named(files.toList());
         }
+    }
+
+    private static List<Paper> named(List<Path> files) {
+        return files.stream()
+                .flatMap(file -> Stream.of(NAME.matcher(String.valueOf(file.getFileName())))
+                        .filter(Matcher::matches)
+                        .map(name -> new Paper(
+                                file,
+                                Integer.parseInt(name.group(1)),
+                                Long.parseLong(name.group(2)),
+                                name.group(3).equals("proposal"))))
+                .toList();
     }
 }

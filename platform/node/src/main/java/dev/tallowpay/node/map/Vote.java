@@ -8,8 +8,9 @@ import java.util.Optional;
  * @param held its newest map
  * @param highest the highest ballot that it has seen for the version
  * @param acceptedIn the ballot of the last proposal that it has been given; 0 if there is none
+ * @param forgetful whether its folder has lost votes, on a version that it does not hold yet
  */
-public record Vote(ClusterMap held, long highest, long acceptedIn, Optional<ClusterMap> accepted) {
+public record Vote(ClusterMap held, long highest, long acceptedIn, Optional<ClusterMap> accepted, boolean forgetful) {
     /** No map has an empty line. */
     private static final String GAP = "\n\n";
 
@@ -18,6 +19,8 @@ public record Vote(ClusterMap held, long highest, long acceptedIn, Optional<Clus
                 + GAP
                 + acceptedIn
                 + GAP
+                + forgetful
+                + GAP
                 + MapText.format(held)
                 + accepted.map(map -> "\n" + MapText.format(map)).orElse("");
     }
@@ -25,9 +28,10 @@ public record Vote(ClusterMap held, long highest, long acceptedIn, Optional<Clus
     public static Vote parse(String text) {
         String[] parts = text.split(GAP, -1);
         return new Vote(
-                MapText.parse(parts[2]),
+                MapText.parse(parts[3]),
                 Long.parseLong(parts[0]),
                 Long.parseLong(parts[1]),
-                parts.length > 3 ? Optional.of(MapText.parse(parts[3])) : Optional.empty());
+                parts.length > 4 ? Optional.of(MapText.parse(parts[4])) : Optional.empty(),
+                Boolean.parseBoolean(parts[2]));
     }
 }

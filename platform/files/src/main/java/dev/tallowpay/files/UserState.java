@@ -1,4 +1,4 @@
-package dev.tallowpay.cluster;
+package dev.tallowpay.files;
 
 import java.nio.file.Path;
 import java.util.Optional;

@@ -24,6 +24,7 @@ final class Http2Input {
     private long partialSinceSweep;
     private boolean sawPreface;
     private boolean oneRequest;
+    private boolean controlOnly;
     private Set<Integer> cancelled = Set.of();
 
     Http2Input(Connection connection) {
@@ -38,7 +39,16 @@ final class Http2Input {
         return gathered.readableBytes();
     }
 
-    /** Hands on the whole frames, and keeps the rest. */
+    /** From now on, requests are dropped undecoded. */
+    void keepToControl() {
+        controlOnly = true;
+    }
+
+    boolean controlOnly() {
+        return controlOnly;
+    }
+
+    /** Hands on the whole frames, and keeps the rest, also after an error. */
     void decode(FrameReader.Listener listener) throws Http2Exception {
         ByteBuf in = gathered;
         int unread = in.readableBytes();
@@ -47,14 +57,18 @@ final class Http2Input {
             if (sawPreface || readPreface(in)) {
                 cancelled = FrameReader.resetsIn(in);
                 oneRequest = FrameReader.beginsOneBlockAtMost(in);
-                FrameReader.read(in, listener);
+                if (controlOnly) {
+                    FrameReader.readControl(in, listener);
+                } else {
+                    FrameReader.read(in, listener);
+                }
             }
+        } finally {
             if (heldBytes == 0 || in.readableBytes() < unread) {
                 partialSinceSweep = connection.all().sweep();
             }
             // A copy, or a few bytes could keep a large buffer from the pool for as long as the caller likes.
             keep(in.isReadable() ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(in)) : Unpooled.EMPTY_BUFFER);
-        } finally {
             cancelled = Set.of();
             in.release();
         }

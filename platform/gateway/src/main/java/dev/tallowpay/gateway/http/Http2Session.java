@@ -112,13 +112,15 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
                 output().sendWhatNowFits();
                 connection.giveWay();
             } catch (Http2Exception broken) {
-                failed = true;
                 if (broken instanceof HeaderListSizeException large
                         && large.streamId() % 2 == 1
                         && large.streamId() > lastStreamId
                         && !closing) {
                     refuseUndecoded(large.streamId());
+                    channelReadComplete(unused);
                 } else {
+                    failed = true;
+                    input.discard();
                     Frames.goAway(output().frames(), lastStreamId, broken.error());
                     connection.flush();
                     connection.abort();
@@ -127,9 +129,12 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
         }
     }
 
-    /** The header table is out of step from here on, so no more is read. Requests that have come whole are still answered. */
+    /**
+     * The header table is out of step from here on, so no more requests are read. Those that have come whole are still
+     * answered, which may need the caller to widen its windows.
+     */
     private void refuseUndecoded(int id) {
-        input.discard();
+        input.keepToControl();
         requests().setDecoding(false);
         Inbound request =
                 new Inbound(HttpMethod.POST.name(), "/", connection.age().arrivedAt());
@@ -189,7 +194,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     }
 
     private void checkOpened(int id) throws Http2Exception {
-        if (id > lastStreamId || id % 2 == 0) {
+        if ((id > lastStreamId && !input.controlOnly()) || id % 2 == 0) {
             throw connectionError(Http2Error.PROTOCOL_ERROR, "stream %d has not been opened", id);
         }
     }

@@ -69,6 +69,27 @@ public final class FrameReader {
         }
     }
 
+    /** As {@link #read}, but drops the frames that carry requests, each as soon as it is whole. */
+    public static void readControl(ByteBuf in, Listener listener) throws Http2Exception {
+        int limit = in.writerIndex();
+        for (int at = in.readerIndex(); limit - at >= FRAME_HEADER_LENGTH; ) {
+            long head = head(in, at);
+            int end = endOfFrame(at, head);
+            if (end > limit) {
+                return;
+            }
+            try {
+                switch (type(head)) {
+                    case Http2FrameTypes.HEADERS, Http2FrameTypes.CONTINUATION, Http2FrameTypes.DATA -> {}
+                    default -> dispatch(in, at, head, end, listener);
+                }
+            } finally {
+                in.setIndex(end, limit);
+            }
+            at = end;
+        }
+    }
+
     /** Looks ahead for the streams that are reset by a frame in the buffer. */
     public static Set<Integer> resetsIn(ByteBuf in) throws Http2Exception {
         Set<Integer> streams = new HashSet<>();

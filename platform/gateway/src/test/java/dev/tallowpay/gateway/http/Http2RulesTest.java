@@ -245,6 +245,26 @@ class Http2RulesTest {
     }
 
     @Test
+    void windowsStillWidenAfterAHeaderBlockTooLargeToDecode() throws Exception {
+        byte[] piece = new byte[14_000];
+        wire.write(join(
+                frame(SETTINGS, 0, 0, hex("000400000000")),
+                wire.encode(Call.checkout("k")),
+                frame(HEADERS, 0, 3, piece),
+                frame(CONTINUATION, 0, 3, piece),
+                frame(CONTINUATION, 0, 3, piece),
+                frame(CONTINUATION, END_HEADERS, 3, piece),
+                frame(HEADERS, END_HEADERS, 5, hex("82")),
+                frame(WINDOW_UPDATE, 0, 5, int32(10_000)),
+                frame(WINDOW_UPDATE, 0, 1, int32(10_000))));
+        assertThat(wire.read().status()).isEqualTo(201);
+
+        wire.write(frame(WINDOW_UPDATE, 0, 3, int32(10_000)));
+        assertThat(wire.read().status()).isEqualTo(431);
+        wire.awaitClose();
+    }
+
+    @Test
     void aCallerWhoPingsAndNeverReadsIsDropped() {
         byte[][] pings = new byte[1_000][];
         Arrays.fill(pings, frame(PING, 0, 0, new byte[Long.BYTES]));

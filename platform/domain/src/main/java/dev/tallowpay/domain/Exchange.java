@@ -49,6 +49,11 @@ public record Exchange(
                 handler.accept(new Exchange(call, RequestView.of(call.body()), store, routing, writer, done));
     }
 
+    /** The same request, under another context or with another taker of its reply. */
+    public Exchange with(Call sameBody, Consumer<Reply> taker) {
+        return new Exchange(sameBody, view, store, routing, writer, taker);
+    }
+
     /** Parses the whole request, each time. Operations that are common read the {@link #view}. */
     public Request request() {
         return call.as(Request.parser());

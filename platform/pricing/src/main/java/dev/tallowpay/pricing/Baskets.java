@@ -11,6 +11,7 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
@@ -26,27 +27,30 @@ final class Baskets {
             Rejection.newBuilder().setReason(Rejection.Reason.TOTAL_TOO_LARGE).build();
 
     private final Catalog catalog;
+    private final PriceWait priceWait;
     private final Service ledger;
 
-    Baskets(Catalog catalog, Service ledger) {
+    Baskets(Catalog catalog, PriceWait priceWait, Service ledger) {
         this.catalog = catalog;
+        this.priceWait = priceWait;
         this.ledger = ledger;
     }
 
     void quote(Exchange exchange) {
         BasketView basket = BasketView.of(exchange.view().operation());
-        catalog.lookUp(basket, new UnpricedQuote(exchange, basket));
+        catalog.lookUp(basket, new UnpricedQuote(exchange, basket, priceWait, priceWait.now()));
     }
 
     void checkout(Exchange exchange) {
         Span checkout = exchange.view().operation();
         BasketView basket = BasketView.of(FieldReader.spanOf(checkout, Checkout.BASKET_FIELD_NUMBER));
         long expectedTotal = FieldReader.integerOf(checkout, Checkout.EXPECTED_TOTAL_FIELD_NUMBER);
-        catalog.lookUp(basket, new UnpricedCheckout(this, exchange, basket, expectedTotal));
+        catalog.lookUp(basket, new UnpricedCheckout(this, exchange, basket, expectedTotal, priceWait.now()));
     }
 
     /** Is answered when it is given its prices. */
-    private record UnpricedQuote(Exchange exchange, BasketView basket) implements Consumer<Lookup> {
+    private record UnpricedQuote(Exchange exchange, BasketView basket, PriceWait priceWait, long askedAt)
+            implements Consumer<Lookup> {
         @Override
         public void accept(Lookup lookup) {
             switch (lookup) {
@@ -54,7 +58,11 @@ final class Baskets {
                 case Lookup.Unknown unknown ->
                     exchange.answer(Response.newBuilder().setRejection(unknown.rejection()));
                 case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
-                case Lookup.Failed _ -> exchange.answer(Response.newBuilder().setRejection(Lookup.Failed.ELSEWHERE));
+                case Lookup.Failed _ ->
+                    priceWait.missed(
+                            exchange,
+                            askedAt,
+                            it -> it.answer(Response.newBuilder().setRejection(Lookup.Failed.ELSEWHERE)));
             }
         }
 
@@ -79,15 +87,17 @@ final class Baskets {
     }
 
     /** Goes on to the ledger when it is given its prices. */
-    private record UnpricedCheckout(Baskets baskets, Exchange exchange, BasketView basket, long expectedTotal)
+    private record UnpricedCheckout(
+            Baskets baskets, Exchange exchange, BasketView basket, long expectedTotal, long askedAt)
             implements Consumer<Lookup> {
         @Override
         public void accept(Lookup lookup) {
             switch (lookup) {
                 case Lookup.Prices prices -> priced(prices);
-                case Lookup.Unknown unknown -> forward(exchange.call().context(), withRejection(unknown.rejection()));
+                case Lookup.Unknown unknown -> reject(exchange, unknown.rejection());
                 case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
-                case Lookup.Failed _ -> forward(exchange.call().context(), withRejection(Lookup.Failed.ELSEWHERE));
+                case Lookup.Failed _ ->
+                    baskets.priceWait.missed(exchange, askedAt, it -> reject(it, Lookup.Failed.ELSEWHERE));
             }
         }
 
@@ -103,7 +113,12 @@ final class Baskets {
                     context.withDeadline(context.deadline().earlierOf(prices.useBy())),
                     total > Limits.MAX_AMOUNT
                             ? withRejection(TOO_LARGE)
-                            : begin().presentInteger(PricedCheckout.TOTAL_FIELD_NUMBER, total));
+                            : begin().presentInteger(PricedCheckout.TOTAL_FIELD_NUMBER, total),
+                    exchange.done());
+        }
+
+        private void reject(Exchange through, Rejection rejection) {
+            forward(through.call().context(), withRejection(rejection), through.done());
         }
 
         private FieldWriter withRejection(Rejection rejection) {
@@ -118,9 +133,9 @@ final class Baskets {
                     .integer(PricedCheckout.EXPECTED_TOTAL_FIELD_NUMBER, expectedTotal);
         }
 
-        private void forward(CallContext context, FieldWriter priced) {
+        private void forward(CallContext context, FieldWriter priced, Consumer<Reply> done) {
             baskets.ledger.call(
-                    new Call(context, exchange.call().shard(), priced.end().finish()), exchange.done());
+                    new Call(context, exchange.call().shard(), priced.end().finish()), done);
         }
     }
 }

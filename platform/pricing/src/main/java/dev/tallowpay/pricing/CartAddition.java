@@ -17,7 +17,7 @@ import dev.tallowpay.store.api.Transaction;
 import java.util.function.Consumer;
 
 /** Adds to a line of a cart, once it is told that the product exists. It is the most common write, so it builds no messages. */
-record CartAddition(Exchange exchange, BasketView line) implements Consumer<Lookup> {
+record CartAddition(Exchange exchange, BasketView line, PriceWait priceWait, long askedAt) implements Consumer<Lookup> {
     private static final Span ROOM_FOR_A_LINE =
             Span.of(Ops.fewerRows(Carts.PREFIX, Limits.MAX_LINES).toByteArray());
     private static final Span CART_FULL =
@@ -30,7 +30,8 @@ record CartAddition(Exchange exchange, BasketView line) implements Consumer<Look
             case Lookup.Prices _ -> exchange.decide(added, transaction());
             case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));
             case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
-            case Lookup.Failed _ -> exchange.write(added, Branches.reject(Lookup.Failed.ELSEWHERE));
+            case Lookup.Failed _ ->
+                priceWait.missed(exchange, askedAt, it -> it.write(added, Branches.reject(Lookup.Failed.ELSEWHERE)));
         }
     }
 

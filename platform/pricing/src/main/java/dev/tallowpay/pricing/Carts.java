@@ -23,14 +23,16 @@ final class Carts {
     private static final Read ALL_LINES = Ops.scan(PREFIX, "", Limits.MAX_LINES);
 
     private final Catalog catalog;
+    private final PriceWait priceWait;
 
-    Carts(Catalog catalog) {
+    Carts(Catalog catalog, PriceWait priceWait) {
         this.catalog = catalog;
+        this.priceWait = priceWait;
     }
 
     void add(Exchange exchange) {
         BasketView line = BasketView.ofCartLine(exchange.view().operation());
-        catalog.lookUp(line, new CartAddition(exchange, line));
+        catalog.lookUp(line, new CartAddition(exchange, line, priceWait, priceWait.now()));
     }
 
     /** The store keeps what was left under the key, so a replay shows the same cart. */

@@ -26,8 +26,9 @@ public final class PricingRole implements Role {
         this.node = node;
         ledger = node.dependency(Tier.LEDGER);
         catalog = new Catalog(node, routing, settings);
-        baskets = new Baskets(catalog, ledger);
-        carts = new Carts(catalog);
+        var priceWait = new PriceWait(node.loop(), this::handle);
+        baskets = new Baskets(catalog, priceWait, ledger);
+        carts = new Carts(catalog, priceWait);
     }
 
     public static Role start(Node node, byte[] clusterSecret) {

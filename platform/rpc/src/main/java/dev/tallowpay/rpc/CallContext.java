@@ -42,6 +42,10 @@ public record CallContext(
                 : new CallContext(flow, other, refuseBy, trace, retry, probe, feedback, claim);
     }
 
+    public CallContext withRefuseBy(Deadline other) {
+        return new CallContext(flow, deadline, other, trace, retry, probe, feedback, claim);
+    }
+
     public CallContext asRetry() {
         return new CallContext(flow, deadline, refuseBy, trace, true, probe, feedback, claim);
     }

@@ -32,9 +32,11 @@ class CatalogTest extends Shop {
         teaPrice();
         world.ask(Calls.setPrice(merchant, "p", "tea", 120));
         world.shardOf(merchant).freeze();
+        leaveAReadUnanswered();
 
         assertNoPrices(buyTea("k", 1, 120));
         world.shardOf(merchant).thaw();
+        world.time.pass(Duration.ofMillis(10));
         assertThat(world.ask(buyTea("k", 1, 120)).hasReceipt()).isTrue();
     }
 
@@ -51,6 +53,7 @@ class CatalogTest extends Shop {
         assertThat(world.ask(buyTea("k", 1, 100)).hasReceipt()).isTrue();
 
         world.time.pass(Duration.ofSeconds(10));
+        leaveAReadUnanswered();
         assertNoPrices(Calls.quote(merchant, "tea", 1).setCaller(shopper));
     }
 

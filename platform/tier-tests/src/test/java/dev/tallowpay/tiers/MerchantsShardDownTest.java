@@ -6,8 +6,11 @@ import dev.tallowpay.domain.KeyState;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,15 +37,66 @@ class MerchantsShardDownTest extends Shop {
     @Test
     void aNewRequestIsAnsweredThatPricesAreUnavailableAndLeavesItsKeyOpen() {
         loseThePrices();
+        leaveAReadUnanswered();
 
-        for (Request.Builder request : List.of(
-                buyTea("k", 1, 100),
-                Calls.addToCart(shopper, "k", merchant, "tea", 1),
-                Calls.quote(merchant, "tea", 1).setCaller(shopper))) {
+        for (Request.Builder request : needingPrices("k", "k")) {
             assertThat(world.ask(request).getRejection().getReason()).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
         }
         assertThat(world.ask(Calls.lookUp(shopper, "k")).getKeyState()).isEqualTo(KeyState.KEY_STATE_OPEN);
         assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT);
+    }
+
+    @Test
+    void aRequestThatHasWaitedForPricesIsServedWhenTheyAreBack() {
+        loseThePrices();
+        List<Reply> replies = sendEach(Duration.ofSeconds(10));
+        world.time.pass(Duration.ofSeconds(3));
+        assertThat(replies).isEmpty();
+
+        world.shardOf(merchant).thaw();
+        settle();
+        assertThat(replies).hasSize(3).noneMatch(reply -> World.answer(reply).hasRejection());
+        assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT - 100);
+    }
+
+    @Test
+    void itTimesOutIfTheyStayAwayAndDoesNothingLater() {
+        loseThePrices();
+        List<Reply> replies = sendEach(World.BUDGET);
+        world.time.pass(World.BUDGET);
+        world.shardOf(merchant).thaw();
+        settle();
+
+        assertThat(replies).hasSize(3).containsOnly(new Reply.Unknown(Cause.EXPIRED));
+        assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT);
+    }
+
+    @Test
+    void aWriteThatHasWaitedForItsOwnShardIsNotRefusedEither() {
+        loseThePrices();
+        leaveAReadUnanswered();
+        world.shardOf(shopper).freeze();
+        List<Reply> replies = new ArrayList<>();
+        world.send(0, buyTea("k", 1, 100), World.BUDGET, replies::add);
+        world.time.pass(Duration.ofMillis(500));
+        world.shardOf(shopper).thaw();
+        world.shardOf(merchant).thaw();
+        settle();
+
+        assertThat(replies).singleElement().matches(reply -> World.answer(reply).hasReceipt());
+    }
+
+    private List<Request.Builder> needingPrices(String checkoutKey, String cartKey) {
+        return List.of(
+                buyTea(checkoutKey, 1, 100),
+                Calls.addToCart(shopper, cartKey, merchant, "tea", 1),
+                Calls.quote(merchant, "tea", 1).setCaller(shopper));
+    }
+
+    private List<Reply> sendEach(Duration budget) {
+        List<Reply> replies = new ArrayList<>();
+        needingPrices("paid", "added").forEach(request -> world.send(0, request, budget, replies::add));
+        return replies;
     }
 
     private void loseThePrices() {

@@ -27,6 +27,12 @@ abstract class Shop {
         return Calls.checkout(shopper, key, merchant, "tea", quantity, total);
     }
 
+    /** From then on, for most of a second, the first pricing node knows at once that it cannot read the merchant's prices. */
+    void leaveAReadUnanswered() {
+        world.send(0, Calls.quote(merchant, "never-priced", 1), World.BUDGET, _ -> {});
+        world.time.pass(Duration.ofMillis(250));
+    }
+
     void settle() {
         world.time.pass(Duration.ofSeconds(1));
     }

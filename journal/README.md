@@ -366,3 +366,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
 - [The outside audit on the fixes](audit-of-the-fixes.md)
+- [A request without prices was refused after a second](late-refusal-for-prices.md)
+- [Window updates were ignored after oversized headers](edge-window-ignored-after-large-headers.md)

@@ -8,4 +8,4 @@ One run of each, on a 32-core machine that was busy with other tests.
 | `--changes growth` | 6e7e0521 | Nothing lost in 332,489 requests; all 212,726 settled writes replayed. Failed on the p99 of refusals in 1 of 8 rounds: 713 ms in `silence-in-growth`. |
 | The default | 33feaace | Nothing lost, doubled or falsely refused. Failed on the p99 of refusals in 4 of 17 rounds: 125 ms in `tier-crashes`, 255 in `kill-all`, 760 in `mixed-disks` and 637 in `blackout`. |
 
-The slowest refusals of `silence-in-growth` and `mixed-disks` were 503 `unavailable` after about a second, while the generator was on time. They have not been traced, and are listed with [K22](load-K22-slow-refusals.md).
+The slowest refusals of `silence-in-growth` and `mixed-disks` were 503 `unavailable` after about a second, while the generator was on time. They [waited for prices](late-refusal-for-prices.md). The other rounds are [K22](load-K22-slow-refusals.md).

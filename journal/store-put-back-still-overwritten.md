@@ -10,6 +10,6 @@
 
 Refusing the third outright was rejected. After the run in figure 8 of the Raft paper, one old disk gives the same three logs, and then the third is the one that is right. Nothing in the logs tells the two cases apart, so the group stops and destroys neither.
 
-**Test.** `WatermarkTest.withoutWatermarksNeitherSideIsOverwritten`. The script now restarts the callers too, which would otherwise hide the bug.
+**Test.** `RaftTest.anEntryThatTwoHoldIsNotGivenUpToAThirdThatWentOnWithoutIt`, and the script. A first test on real replicas, `WatermarkTest.withoutWatermarksNeitherSideIsOverwritten`, passed without the fix: after a graceful stop the lineages already show the fork. The script now restarts the callers too, which would otherwise hide the bug.
 
 **Cost.** In that rare run a group waits for an operator, where it used to go on.

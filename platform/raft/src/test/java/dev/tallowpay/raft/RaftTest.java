@@ -109,6 +109,33 @@ class RaftTest implements Host {
         assertThat(raft.admitted()).isTrue();
     }
 
+    @Test
+    void anEntryThatTwoHoldIsNotGivenUpToAThirdThatWentOnWithoutIt() {
+        report(1, 1, 1);
+        reportHavingGoneOn(2);
+
+        assertThat(raft.admitted()).isFalse();
+        assertThat(raft.obstacle()).contains(Obstacle.CONTESTED);
+
+        reportHavingGoneOn(1);
+
+        assertThat(raft.admitted()).as("once only this replica holds it").isTrue();
+    }
+
+    /** It has committed the opening of term 2 in place of this replica's entry. */
+    private void reportHavingGoneOn(int from) {
+        Report.Builder report =
+                Report.newBuilder().setIncarnation(incarnation).setLastIndex(1).setLastTerm(2);
+        report.getAncestryBuilder()
+                .setCommitIndex(1)
+                .setCommitTerm(2)
+                .getLineageBuilder()
+                .addOpeningsBuilder()
+                .setIndex(1)
+                .setTerm(2);
+        raft.receive(from, Message.newBuilder().setTerm(2).setReport(report).build());
+    }
+
     /** In term 4. */
     private void becomeCandidate() {
         report(1, 3, 1);

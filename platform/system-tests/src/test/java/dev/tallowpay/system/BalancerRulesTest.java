@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -117,6 +118,30 @@ class BalancerRulesTest {
             for (int key = 0; key < KEYS; key++) {
                 assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
             }
+        }
+    }
+
+    @Test
+    void afterASilentMachineARoundGoesOnToAnotherAndCountsTheWait() throws Exception {
+        var spent = new CopyOnWriteArrayList<String>();
+        String living = gateway(exchange -> {
+            spent.add(exchange.getRequestHeaders().getFirst("Spent-Seconds"));
+            answering(201, "applied").handle(exchange);
+        });
+        // Once its queue of two is full, it drops every SYN.
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
+                var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
+                Nginx nginx = Nginx.start(dir, List.of(living, "127.0.0.1:" + silent.getLocalPort()))) {
+            // A quarter of the keys draw it twice. Their copy then comes after a second, with the second round's headers.
+            boolean walkedOn = false;
+            for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
+                long start = System.nanoTime();
+                assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
+                walkedOn = System.nanoTime() - start > 990_000_000 && spent.getLast().matches("0\\.\\d+\\+0\\.550");
+            }
+
+            assertThat(walkedOn).isTrue();
         }
     }
 

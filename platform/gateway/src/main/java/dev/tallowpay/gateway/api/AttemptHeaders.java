@@ -62,12 +62,20 @@ final class AttemptHeaders {
         return TimeUnit.MILLISECONDS.toNanos(millis == 0 ? 0 : Math.max(1, millis - spentMillis(request)));
     }
 
-    /** What a proxy has used of the caller's time. It is in seconds, because nginx has it so and cannot multiply. */
+    /** What a proxy has used of the caller's time. It is in seconds, and may be a sum, because nginx cannot calculate. */
     private static long spentMillis(Inbound request) throws BadRequest {
         AsciiString text = request.header(Header.SPENT_SECONDS);
         if (text == null) {
             return 0;
         }
+        int plus = text.indexOf('+', 0);
+        return plus < 0
+                ? millisOf(text)
+                : millisOf(text.subSequence(0, plus, false))
+                        + millisOf(text.subSequence(plus + 1, text.length(), false));
+    }
+
+    private static long millisOf(AsciiString text) throws BadRequest {
         int point = text.length() - 4;
         boolean pointed = point > 0 && text.charAt(point) == '.';
         long seconds = pointed ? Texts.wholeNumber(text.subSequence(0, point, false)) : -1;

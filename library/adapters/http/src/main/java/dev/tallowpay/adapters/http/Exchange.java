@@ -10,7 +10,9 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.ResponseInfo;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,7 +31,7 @@ final class Exchange implements AutoCloseable {
     private final HttpRequest original;
     private final Route.Trip trip;
     private volatile @Nullable TimedBody<?> body;
-    private volatile boolean uploadFailed;
+    private volatile boolean callerFailed;
 
     Exchange(Route route, HttpRequest request) throws UnansweredException {
         this.original = request;
@@ -41,7 +43,7 @@ final class Exchange implements AutoCloseable {
         HttpRequest.Builder marked = HttpRequest.newBuilder(original, (name, value) -> true);
         original.bodyPublisher()
                 .ifPresent(
-                        upload -> marked.method(original.method(), new WatchedUpload(upload, this::onUploadFailure)));
+                        upload -> marked.method(original.method(), new WatchedUpload(upload, this::onCallersFailure)));
         trip.mark(marked::setHeader);
         Optional.ofNullable(timeLeft())
                 .map(timeout -> timeout.compareTo(SHORTEST_TIMEOUT) < 0 ? SHORTEST_TIMEOUT : timeout)
@@ -55,13 +57,22 @@ final class Exchange implements AutoCloseable {
         return head -> {
             var timed = new TimedBody<T>(
                     refusal(head.statusCode(), head.headers()) == null
-                            ? handler.apply(head)
+                            ? readerFor(head, handler)
                             : BodySubscribers.replacing(null),
                     timeLeft(),
                     this::blamePeer);
             body = timed;
             return timed;
         };
+    }
+
+    private <T> BodySubscriber<T> readerFor(ResponseInfo head, BodyHandler<T> handler) {
+        try {
+            return handler.apply(head);
+        } catch (RuntimeException own) {
+            onCallersFailure();
+            throw own;
+        }
     }
 
     <T> HttpResponse<T> accept(HttpResponse<T> response) throws UnansweredException {
@@ -76,19 +87,24 @@ final class Exchange implements AutoCloseable {
         return response;
     }
 
-    private void onUploadFailure() {
-        uploadFailed = true;
+    private void onCallersFailure() {
+        callerFailed = true;
         trip.leaveTheLimit();
     }
 
     /** What to throw for a failure. One of the request's publisher or the response's reader, such as a full disk, is no fault of the peer's. */
     IOException explain(IOException failure) {
+        return excusePeer() ? failure : blamePeer(failure);
+    }
+
+    /** Of a call that failed. Returns whether the caller's own code was the cause. */
+    boolean excusePeer() {
         TimedBody<?> begun = body;
-        if (uploadFailed || (begun != null && begun.failedByItself())) {
+        boolean own = callerFailed || (begun != null && begun.failedByItself());
+        if (own) {
             trip.leaveTheLimit();
-            return failure;
         }
-        return blamePeer(failure);
+        return own;
     }
 
     UnansweredException expired() {
@@ -139,7 +155,12 @@ final class Exchange implements AutoCloseable {
             CompletableFuture<HttpResponse<T>> result, HttpResponse<T> response, @Nullable Throwable thrown) {
         if (thrown != null) {
             Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-            fail(result, cause instanceof IOException failure ? explain(failure) : thrown);
+            if (cause instanceof IOException failure) {
+                fail(result, explain(failure));
+            } else {
+                excusePeer();
+                fail(result, thrown);
+            }
             return;
         }
         try {

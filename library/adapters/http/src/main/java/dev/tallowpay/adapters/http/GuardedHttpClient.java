@@ -87,6 +87,9 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
                 response = client.send(exchange.request(), exchange.reading(body));
             } catch (IOException failure) {
                 throw exchange.explain(failure);
+            } catch (RuntimeException failure) {
+                exchange.excusePeer();
+                throw failure;
             } catch (InterruptedException interrupted) {
                 if (!interruption.happened()) {
                     throw interrupted;

@@ -1,5 +1,6 @@
 package dev.tallowpay.adapters.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,7 +19,9 @@ import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
@@ -165,6 +168,32 @@ class GuardedHttpClientTest {
             assertThatThrownBy(() -> http.send(whole.get(), BodyHandlers.ofFile(folder.resolve("no/such/folder"))))
                     .isInstanceOf(IOException.class)
                     .isNotInstanceOf(UnansweredException.class);
+        }
+    }
+
+    @Test
+    void aHandlerOrParserThatThrowsNeverMakesThePeerStalled() throws Exception {
+        List<BodyHandler<Integer>> faulty = List.of(
+                head -> {
+                    throw new IllegalStateException("no file name");
+                },
+                head -> BodySubscribers.mapping(BodySubscribers.ofString(UTF_8), Integer::valueOf));
+        try (var peer = new Peer(exchange -> {
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        })) {
+            for (BodyHandler<Integer> handler : faulty) {
+                List<ThrowingCallable> ways = List.of(
+                        () -> http.send(peer.get(), handler),
+                        () -> http.sendAsync(peer.get(), handler).join());
+                for (ThrowingCallable call : ways) {
+                    for (int i = 0; i < 60; i++) {
+                        assertThat(UnansweredException.troubleBehind(catchThrowable(call)))
+                                .isNull();
+                        Thread.sleep(10);
+                    }
+                }
+            }
         }
     }
 

@@ -21,13 +21,17 @@ final class HintHeaders {
         response.resetBuffer();
         response.setStatus(trouble.httpStatus());
         write(hint, response);
-        // The handler's other headers stay, for CORS say. What it told caches was meant for its answer.
+        forbidCaching(response);
+        response.setContentLength(0);
+    }
+
+    /** The handler's other headers stay, for CORS say. What it told caches was meant for its answer. */
+    static void forbidCaching(HttpServletResponse response) {
         response.setHeader("Cache-Control", "no-store");
         response.getHeaderNames().stream()
                 .filter(FOR_SOME_CACHES.asMatchPredicate())
                 .toList()
                 .forEach(name -> response.setHeader(name, "no-store"));
-        response.setContentLength(0);
     }
 
     static void write(Hint hint, HttpServletResponse response) {

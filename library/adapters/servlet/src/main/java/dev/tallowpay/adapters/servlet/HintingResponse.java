@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.Collections;
-import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +116,30 @@ final class HintingResponse extends HttpServletResponseWrapper {
         if (heldError != null) {
             return;
         }
-        super.setStatus(status == SC_INTERNAL_SERVER_ERROR ? statusOfFailure() : status);
+        Trouble trouble = failureBehind(status).map(stay::troubleBehind).orElse(null);
+        super.setStatus(trouble == null ? status : trouble.httpStatus());
+        if (trouble != null) {
+            HintHeaders.forbidCaching(wrapped());
+        }
         if (mayEndUnseen || hinted || request.getDispatcherType() == DispatcherType.FORWARD) {
             seal();
         }
     }
 
     /**
-     * A framework may write an error of its own for an exception, as Spring's problem details do. The exception is then
-     * in the request, under a name that is the framework's.
+     * A framework may make an error of its own of a refusal: Spring sends a 500 for one during serialisation, and a 400 for
+     * one while it converts an argument. The exception is then in the request, under a name that is the framework's.
      */
-    private int statusOfFailure() {
+    private Optional<Throwable> failureBehind(int status) {
+        if (status != SC_INTERNAL_SERVER_ERROR && status != SC_BAD_REQUEST) {
+            return Optional.empty();
+        }
         return Collections.list(request.getAttributeNames()).stream()
-                .map(name -> request.getAttribute(name) instanceof Throwable thrown ? stay.troubleBehind(thrown) : null)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .map(Trouble::httpStatus)
-                .orElse(SC_INTERNAL_SERVER_ERROR);
+                .map(request::getAttribute)
+                .filter(Throwable.class::isInstance)
+                .map(Throwable.class::cast)
+                .filter(thrown -> stay.troubleBehind(thrown) != null)
+                .findFirst();
     }
 
     /** Every forward begins with this, and ends with the container closing the response. */
@@ -233,11 +240,8 @@ final class HintingResponse extends HttpServletResponseWrapper {
                 && request.getDispatcherType() != DispatcherType.INCLUDE;
     }
 
-    /** A framework may make a 500 of an exception, as Spring does of one during serialisation, and leave it in the request. */
     private boolean refusesInstead(int status) {
-        boolean refused = status == SC_INTERNAL_SERVER_ERROR
-                && request.getAttribute(RequestDispatcher.ERROR_EXCEPTION) instanceof Throwable thrown
-                && refuseFor(thrown);
+        boolean refused = failureBehind(status).map(this::refuseFor).orElse(false);
         if (refused) {
             request.removeAttribute(RequestDispatcher.ERROR_EXCEPTION);
         }

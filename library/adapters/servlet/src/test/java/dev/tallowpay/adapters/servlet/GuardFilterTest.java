@@ -136,6 +136,7 @@ class GuardFilterTest {
                 "/refused-as-500",
                 "/refused-after-500",
                 "/refused-as-problem",
+                "/refused-as-400",
                 "/refused-once-suspended",
                 "/timeout"
             })
@@ -152,6 +153,8 @@ class GuardFilterTest {
                 .containsEntry("cache-control", List.of("no-store"))
                 .containsEntry("cdn-cache-control", List.of("no-store"))
                 .containsEntry("access-control-allow-origin", List.of("*"));
+        assertThat(get("/refused-as-problem").join().headers().allValues("Cache-Control"))
+                .containsExactly("no-store");
     }
 
     /** Jetty does so with a write of this size, and in the {@code complete} of its own context. */
@@ -255,7 +258,12 @@ class GuardFilterTest {
                     response.sendError(500, "Request failed.");
                     throw refusal;
                 }
+                case "/refused-as-400" -> {
+                    request.setAttribute("some.framework.ERROR", new IllegalArgumentException(refusal));
+                    response.sendError(400);
+                }
                 case "/refused-as-problem" -> {
+                    response.setHeader("Cache-Control", "public, max-age=600");
                     request.setAttribute("some.framework.ERROR", new IllegalStateException(refusal));
                     response.setStatus(500);
                     response.getOutputStream().print("{}");

@@ -368,3 +368,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The outside audit on the fixes](audit-of-the-fixes.md)
 - [A request without prices was refused after a second](late-refusal-for-prices.md)
 - [Window updates were ignored after oversized headers](edge-window-ignored-after-large-headers.md)
+- [nginx drew a dead machine again and again](clients-nginx-redraws-dead-machine.md)
+- [A caller's failing body handler made a healthy peer stalled](clients-own-handler-blamed-on-peer.md)
+- [A refusal in Spring's problem details was cached](clients-problem-details-refusal-cached.md)
+- [A refusal in a Spring converter became 400](clients-spring-converter-refusal-is-400.md)

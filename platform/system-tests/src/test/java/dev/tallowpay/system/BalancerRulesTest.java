@@ -133,12 +133,14 @@ class BalancerRulesTest {
                 var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
                 var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
                 Nginx nginx = Nginx.start(dir, List.of(living, "127.0.0.1:" + silent.getLocalPort()))) {
-            // A quarter of the keys draw it twice. Their copy then comes after a second, with the second round's headers.
+            // A quarter of the keys draw it twice. Their copy then comes after a second, with the second round's
+            // headers.
             boolean walkedOn = false;
             for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
                 long start = System.nanoTime();
                 assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
-                walkedOn = System.nanoTime() - start > 990_000_000 && spent.getLast().matches("0\\.\\d+\\+0\\.550");
+                walkedOn = System.nanoTime() - start > 990_000_000
+                        && spent.getLast().matches("0\\.\\d+\\+0\\.550");
             }
 
             assertThat(walkedOn).isTrue();

@@ -372,3 +372,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A caller's failing body handler made a healthy peer stalled](clients-own-handler-blamed-on-peer.md)
 - [A refusal in Spring's problem details was cached](clients-problem-details-refusal-cached.md)
 - [A refusal in a Spring converter became 400](clients-spring-converter-refusal-is-400.md)
+- [A guarded channel's refusals overflowed the caller's stack](clients-grpc-refusal-overflows-stack.md)

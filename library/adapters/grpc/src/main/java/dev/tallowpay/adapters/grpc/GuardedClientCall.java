@@ -6,21 +6,39 @@ import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.ClientCall;
+import io.grpc.Context;
 import io.grpc.ForwardingClientCall;
 import io.grpc.ForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** One call on a {@link Route}. */
 final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
+    /** For a call that names no executor. That of its channel is hidden from an interceptor. */
+    private static final Executor REFUSALS = Executors.newCachedThreadPool(task -> {
+        var thread = new Thread(task, "guard-refusals");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final Executor callbacks;
     private final Route route;
     private final @Nullable Errand errand;
     private final TripTracer tracer;
     private final boolean stream;
     private volatile ClientCall<Q, A> call;
 
-    GuardedClientCall(ClientCall<Q, A> call, Route route, @Nullable Errand errand, TripTracer tracer, boolean stream) {
+    GuardedClientCall(
+            ClientCall<Q, A> call,
+            Route route,
+            @Nullable Errand errand,
+            TripTracer tracer,
+            boolean stream,
+            @Nullable Executor executor) {
+        this.callbacks = Context.current().fixedContextExecutor(executor == null ? REFUSALS : executor);
         this.tracer = tracer;
         this.stream = stream;
         this.call = call;
@@ -40,8 +58,11 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
             trip = route.leave(errand);
         } catch (UnansweredException refusal) {
             call = new Unsent<>();
-            Status status = Wire.status(refusal.trouble());
-            listener.onClose(status.withDescription(refusal.getMessage()).withCause(refusal), new Metadata());
+            Status status = Wire.status(refusal.trouble())
+                    .withDescription(refusal.getMessage())
+                    .withCause(refusal);
+            // Not on this stack: a listener that begins its next call would nest without end.
+            callbacks.execute(() -> onErrand(() -> listener.onClose(status, new Metadata())));
             return;
         }
         if (stream) {
@@ -82,14 +103,14 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
                             new UnansweredException(trouble, status.getCode().name(), status.getCause()));
             onErrand(() -> super.onClose(told, trailers));
         }
+    }
 
-        /** A callback that makes the next call is still on the errand. */
-        private void onErrand(Runnable callback) {
-            if (errand == null) {
-                callback.run();
-            } else {
-                errand.run(callback);
-            }
+    /** A callback that makes the next call is still on the errand. */
+    private void onErrand(Runnable callback) {
+        if (errand == null) {
+            callback.run();
+        } else {
+            errand.run(callback);
         }
     }
 

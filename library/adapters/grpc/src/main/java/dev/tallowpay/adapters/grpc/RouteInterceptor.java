@@ -38,7 +38,8 @@ final class RouteInterceptor implements ClientInterceptor {
                 route,
                 errand,
                 tracer,
-                method.getType() != MethodDescriptor.MethodType.UNARY);
+                method.getType() != MethodDescriptor.MethodType.UNARY,
+                options.getExecutor());
     }
 
     private static CallOptions bounded(CallOptions options, @Nullable Errand errand) {

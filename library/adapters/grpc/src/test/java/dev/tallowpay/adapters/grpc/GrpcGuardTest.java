@@ -3,14 +3,19 @@ package dev.tallowpay.adapters.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
+import dev.tallowpay.overload.service.Stay;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ManagedChannel;
@@ -35,6 +40,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -172,12 +178,36 @@ class GrpcGuardTest {
         }
         Thread.sleep(200);
 
+        CallOptions atOnce = CallOptions.DEFAULT.withExecutor(Runnable::run);
         long refused = IntStream.range(0, 200)
-                .filter(i -> ClientCalls.futureUnaryCall(channel.newCall(ASK, CallOptions.DEFAULT), "?")
+                .filter(i -> ClientCalls.futureUnaryCall(channel.newCall(ASK, atOnce), "?")
                         .isDone())
                 .count();
 
         assertThat(refused).isGreaterThan(100);
+    }
+
+    @Test
+    void aRefusalReachesItsListenerOffTheCallersStackAndOnItsErrand() throws IOException {
+        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(Position.INNER, this::fail))));
+        var stay = (Stay.Admitted) new Door(Position.INNER, Clock.SYSTEM)
+                .enter(Request.of(Map.of(Fields.DEADLINE_MS, "200")::get, System.nanoTime()), 0);
+        while (!stay.errand().timeLeft().orElseThrow().isZero()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        var heard = new CompletableFuture<List<Object>>();
+        var listener = new ClientCall.Listener<String>() {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                heard.complete(Arrays.asList(status.getCode(), Errand.current(), Thread.currentThread()));
+            }
+        };
+
+        stay.errand().run(() -> channel.newCall(ASK, CallOptions.DEFAULT).start(listener, new Metadata()));
+
+        assertThat(heard.join())
+                .startsWith(Status.Code.DEADLINE_EXCEEDED, stay.errand())
+                .doesNotContain(Thread.currentThread());
     }
 
     @Test

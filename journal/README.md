@@ -314,6 +314,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway on a machine with two addresses can refuse everything](seats-key-check-from-other-address.md)
 - [A rotation in a copy of the folder retires the original's key in its backups](seats-clone-poisons-backups.md)
 - [A rotation on a clone of the machine replaced the original's key in its backups](seats-cloned-machine-poisons-backups.md)
+- [A store host that a rotation had skipped kept the others from starting](ops-skipped-host-blocks-cold-start.md)
+- [`up` said "Taking writes" beside a group that had lost history](ops-up-passes-lost-history.md)
+- [`status` showed no change under way after a growth was interrupted](ops-status-hides-unfinished-growth.md)
 - [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
 - [A gateway host that missed a retirement went unseen](missed-retirement-goes-unseen.md)
 - [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)

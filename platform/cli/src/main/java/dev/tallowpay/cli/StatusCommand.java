@@ -7,6 +7,7 @@ import dev.tallowpay.cluster.Copies;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.NodeStatus.State;
 import dev.tallowpay.cluster.change.Census;
+import dev.tallowpay.cluster.grow.Growth;
 import dev.tallowpay.node.FolderMark;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,8 @@ final class StatusCommand implements Runnable {
         }
         Census.ofStores(cluster).remedy(cluster.dir()).ifPresent(System.out::println);
         if (!cluster.topology().hasShapeOf(cluster.intendedTopology())
-                || !cluster.map().arrivals().isEmpty()) {
+                || !cluster.map().arrivals().isEmpty()
+                || Growth.isUnfinished(cluster)) {
             System.out.println("A change of shape is under way; 'apply' on every host finishes it.");
         }
         ClusterDir.noteEdits(cluster);

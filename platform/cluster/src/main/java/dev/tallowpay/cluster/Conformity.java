@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallowpay.files.RotatingKey;
 import dev.tallowpay.node.KeyPrints;
+import dev.tallowpay.node.ReplacedKeys;
 import dev.tallowpay.node.Terms;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
@@ -28,8 +29,15 @@ public final class Conformity {
     private static final String LINK_KEY = "link.key";
     private static final String TOKEN_KEY = "token.key";
 
-    /** The difference is empty if the witness agrees in this matter. */
-    private record Finding(Slot witness, String matter, String difference) {
+    /**
+     * @param difference empty if the witness agrees in this matter
+     * @param skipped whether it differs only because a rotation went on without its host, as one may
+     */
+    private record Finding(Slot witness, String matter, String difference, boolean skipped) {
+        Finding(Slot witness, String matter, String difference) {
+            this(witness, matter, difference, false);
+        }
+
         boolean agrees() {
             return difference.isEmpty();
         }
@@ -50,7 +58,20 @@ public final class Conformity {
 
     /** One line for each. */
     public List<String> differences() {
-        return findings().stream()
+        return describe(findings());
+    }
+
+    /** The {@link #differences} that the cluster cannot serve with. */
+    List<String> conflicts() {
+        return describe(countedFindings());
+    }
+
+    private List<Finding> countedFindings() {
+        return findings().stream().filter(finding -> !finding.skipped()).toList();
+    }
+
+    private static List<String> describe(List<Finding> findings) {
+        return findings.stream()
                 .filter(finding -> !finding.agrees())
                 .map(Finding::describe)
                 .toList();
@@ -58,7 +79,7 @@ public final class Conformity {
 
     /** Throws if the folder is alone with some setting. One wrong host must not keep the others from starting nodes. */
     public void requireSupport() {
-        List<Finding> findings = findings();
+        List<Finding> findings = countedFindings();
         for (Finding finding : findings) {
             if (findings.stream()
                     .noneMatch(other -> other.agrees() && other.matter().equals(finding.matter()))) {
@@ -197,13 +218,22 @@ public final class Conformity {
                 && (witness.tier() == Tier.GATEWAY
                         || !theirs.path(TOKEN_KEY + ".in_doubt").asBoolean())
                 && !tokenKeyInDoubt()) {
-            findings.add(new Finding(witness, TOKEN_KEY, tokenKeysFit(theirs) ? "" : "another " + TOKEN_KEY));
+            findings.add(
+                    tokenKeysFit(theirs)
+                            ? new Finding(witness, TOKEN_KEY, "")
+                            : new Finding(witness, TOKEN_KEY, "another " + TOKEN_KEY, wasSkipped(witness, theirs)));
         }
         terms().forEach((name, ours) -> {
             String value = theirs.path("terms").path(name).asText();
             findings.add(new Finding(witness, name, value.equals(ours) ? "" : name + " " + value + ", not " + ours));
         });
         return findings;
+    }
+
+    private boolean wasSkipped(Slot witness, JsonNode theirs) {
+        return witness.tier() != Tier.GATEWAY
+                && !tokenKeysIn(theirs).contains(tokenKeys().current())
+                && new ReplacedKeys(folder.tokenKey()).read().stream().anyMatch(tokenKeysIn(theirs)::contains);
     }
 
     private KeyPrints tokenKeys() {

@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -28,6 +30,10 @@ final class Readiness {
     private final Duration limit;
     private final long deadline;
     private final List<Slot> nodes;
+
+    /** The groups whose last answer to a look-up was that they have lost history. */
+    private final Set<Integer> lost = new ConcurrentSkipListSet<>();
+
     private int pauses;
     private final FolderProblems problems;
 
@@ -72,6 +78,14 @@ final class Readiness {
                 .map(leader -> "Store group " + leader.slot().group() + " has lost history, and takes no writes: "
                         + leader.facts().get("history_lost").asText() + ".")
                 .toList();
+        if (losses.isEmpty() && !lost.isEmpty()) {
+            // Their leaders are on other hosts, or the newest data has joined them meanwhile.
+            awaitShards();
+            losses = lost.stream()
+                    .map(group -> "Store group " + group
+                            + " has lost history, and takes no writes; 'status' on its leader's host says more.")
+                    .toList();
+        }
         if (!losses.isEmpty()) {
             throw new ClusterException(
                     String.join("\n", losses)
@@ -125,8 +139,13 @@ final class Readiness {
                 if (answer.statusCode() == 401 && new Conformity(cluster).tokenKeyInDoubt()) {
                     return leaderless().map(group -> new Obstacle(gateway, "store group " + group + " has no leader"));
                 }
-                // A group that has lost history has been reached, and is named later.
-                if (answer.statusCode() != 200 && !answer.body().contains("history_lost")) {
+                int group = Placement.of(cluster.slotTable()).shardOf(callers.get(shard));
+                if (answer.statusCode() == 200) {
+                    lost.remove(group);
+                } else if (answer.body().contains("history_lost")) {
+                    // It has been reached, and is named later.
+                    lost.add(group);
+                } else {
                     return Optional.of(new Obstacle(
                             gateway, gateway.name() + " cannot reach shard " + shard + ": " + answer.body()));
                 }
@@ -195,9 +214,8 @@ final class Readiness {
     }
 
     private void requireHostsToAgree() {
-        List<String> differences = cluster.localSlots().size() < cluster.slots().size()
-                ? new Conformity(cluster).differences()
-                : List.of();
+        List<String> differences =
+                cluster.localSlots().size() < cluster.slots().size() ? new Conformity(cluster).conflicts() : List.of();
         if (!differences.isEmpty()) {
             throw new ClusterException(
                     "the hosts' folders differ; run 'down' on the wrong one, and copy the file to it:\n"

@@ -18,7 +18,7 @@ public record ReplacedKeys(Path tokenKey) {
         Folders.replace(file(), String.join("\n", all).getBytes(StandardCharsets.UTF_8));
     }
 
-    List<String> read() {
+    public List<String> read() {
         try {
             return Files.readAllLines(file());
         } catch (IOException none) {

@@ -50,6 +50,7 @@ class GrowthTest extends CommandTest {
                 killOnceItSays("Moving", "apply", "--dir", d, "--topology", grown);
                 restart(cluster, cluster.leader(0));
                 tallowpay("apply", "--dir", d, "--topology", grown).ok();
+                assertThat(tallowpay("status", "--dir", d).ok()).doesNotContain("under way");
                 assertThat(Books.of(beforeTheGrowth).balanced()).isTrue();
                 assertOldOwnersHaveMoved(Placement.of(Cluster.open(d).slotTable()));
                 StoredFormatTest.assertSameAnswers(cluster, sample);
@@ -81,6 +82,7 @@ class GrowthTest extends CommandTest {
                 }
             });
             assertThatThrownBy(apply::run).isInstanceOf(CancellationException.class);
+            assertThat(tallowpay("status", "--dir", control.dir()).ok()).contains("under way");
             Move move = Move.newBuilder()
                     .setTarget(1)
                     .setSlots(Slots.of(IntStream.of(7)).toBytes())

@@ -167,6 +167,27 @@ class RotationTest extends CommandTest {
         }
     }
 
+    @Test
+    void aStoreHostThatARotationSkippedKeepsNoOtherHostFromStarting() throws IOException {
+        initThreeHosts(1);
+        upOnHosts("a", "b", "c");
+        Cluster c = Cluster.open(dir.resolve("c"));
+        c.kill(c.localSlots());
+        List<Path> others = List.of(dir.resolve("a"), dir.resolve("b"));
+        for (Path host : others) {
+            Files.writeString(host.resolve("token.key.next"), NEW_KEY);
+        }
+        others.forEach(host -> tallowpay("rotate", "--dir", host, "token").ok());
+        others.forEach(host -> tallowpay("down", "--dir", host).ok());
+        c.start(c.localSlots());
+        Eventually.until("host c to answer", () -> c.status().getFirst().facts().has("map"));
+
+        upOnHosts("a", "b");
+
+        assertThat(tallowpay("status", "--dir", dir.resolve("a")).err())
+                .contains("store-2 on host c runs with another token.key");
+    }
+
     /** The folders are as release 0.4.0 left them after a rotation that the store's host had no part in. */
     @Test
     void aStoreHostThatWasLeftWithARetiredKeyGoesByTheGateways() throws IOException {

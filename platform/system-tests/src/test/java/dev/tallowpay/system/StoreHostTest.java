@@ -4,6 +4,7 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.cluster.ApiClient;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.Launch;
@@ -119,6 +120,45 @@ class StoreHostTest extends CommandTest {
 
         assertThatThrownBy(apply::run).hasMessageContaining("a route from gateway-0 on g to pricing-1 at localhost");
         assertThat(Cluster.open(p).map().inForce(Tier.PRICING)).hasSize(1);
+    }
+
+    @Test
+    void upNamesALossOnAHostWithoutTheGroupsLeader() throws IOException {
+        Path s = dir.resolve("s");
+        tallowpay("down", "--dir", s).ok();
+        copy(s, dir.resolve("old"));
+        upOnHosts("s");
+        closeAKey();
+        tallowpay("down", "--dir", s).ok();
+        for (String store : List.of("store-0", "store-1", "store-2")) {
+            Folders.delete(s.resolve(store));
+            copy(dir.resolve("old").resolve(store), s.resolve(store));
+        }
+
+        assertLossIsNamed();
+    }
+
+    private void closeAKey() {
+        Cluster g = Cluster.open(dir.resolve("g"));
+        try (ApiClient api = new ApiClient(g)) {
+            Eventually.until("a key to be closed", () -> {
+                try {
+                    return api.send(g.slot("gateway-0"), "shopper:ann", "POST /v1/keys/k/close", "")
+                                    .statusCode()
+                            == 200;
+                } catch (IOException unanswered) {
+                    return false;
+                }
+            });
+        }
+    }
+
+    private void assertLossIsNamed() {
+        tallowpay("start", "--dir", dir.resolve("s"), "store-0", "store-1", "store-2")
+                .ok();
+        Shell.Result up = tallowpay("up", "--dir", dir.resolve("g"));
+        assertThat(up.err()).contains("Store group 0 has lost history");
+        assertThat(up.exitCode()).isEqualTo(1);
     }
 
     private Path storeAt(String address) throws IOException {

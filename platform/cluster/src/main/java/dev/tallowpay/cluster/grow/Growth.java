@@ -41,6 +41,12 @@ public final class Growth {
         published = Placement.of(cluster.slotTable());
     }
 
+    /** Whether slots have yet to move, as far as the map knows. */
+    public static boolean isUnfinished(Cluster cluster) {
+        return Plan.next(Placement.of(cluster.slotTable()), cluster.topology().shards())
+                .isPresent();
+    }
+
     public void run() {
         int shards = cluster.topology().shards();
         if (Plan.next(published, shards).isEmpty()) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.tallowpay.files.Folders;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -190,6 +192,28 @@ class BalancerRulesTest {
             JsonNode problem = new ObjectMapper().readTree(answer.body());
             assertThat(problem.path("code").asText()).isEqualTo(code);
             assertThat(problem.path("status").asInt()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void whatNginxCannotServeOrStoreHasAnOutcomeToo() throws Exception {
+        try (Nginx nginx = Nginx.start(dir, List.of(gateway(answering(200, "applied"))))) {
+            Folders.delete(dir.resolve("body"));
+            Files.createFile(dir.resolve("body"));
+            HttpRequest.Builder request = HttpRequest.newBuilder(nginx.url().resolve("/v1/checkouts"));
+
+            HttpResponse<Void> trace = http.send(
+                    request.method("TRACE", HttpRequest.BodyPublishers.noBody()).build(),
+                    HttpResponse.BodyHandlers.discarding());
+            HttpResponse<Void> large = http.send(
+                    request.POST(HttpRequest.BodyPublishers.ofString("b".repeat(30_000)))
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+
+            assertThat(trace.statusCode()).isEqualTo(405);
+            assertThat(trace.headers().allValues("Outcome")).containsExactly("refused");
+            assertThat(large.statusCode()).isEqualTo(503);
+            assertThat(large.headers().allValues("Outcome")).containsExactly("unknown");
         }
     }
 

@@ -277,7 +277,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In light traffic, keys in doubt took over a minute to close](record-closes-starve-in-light-traffic.md)
 - [Advances of a window's spare added up over flows and gateways](edge-advances-add-up.md)
 - [After a quiet gateway's pause, an idle cluster refused a third of its requests](edge-light-hold-refuses-a-third.md)
-- [A hold in moderate traffic refuses over a tenth of new requests](edge-shallow-hold-refuses.md)
+- [A steady wait to be read cuts the spare](pacer-steady-wait-cuts-spare.md)
+- [A hold in moderate traffic refused over a tenth of new requests](edge-shallow-hold-refuses.md)
 - [After a gateway's pause, keys in doubt take 45 s to close](record-closes-late-after-gateway-pause.md)
 - [Retried closes at an idle gateway pass the bound](record-closes-at-idle-gateway-amplify.md)
 - [A few waiters waited for the end of the book](record-few-waiters-wait-for-the-book.md)

@@ -8,6 +8,8 @@
 
 **Fix.** That change is undone. It had cured only a simulated case, whose callers did not show this cost.
 
+**Later** it came back for up to eight gateways, once the [allowance was deep enough](edge-shallow-hold-refuses.md). The rest of this entry is from before that.
+
 **Test.** The script now refuses nothing. No unit test was added.
 
 **Cost.** The simulated held link in light traffic breaks the bound again, as in 0.4.0. Gateways just above 40 a second [still refuse some](edge-shallow-hold-refuses.md).

@@ -20,9 +20,17 @@ Of 80 random faults on 4 to 64 gateways with 10 to 60 calls a second each, 24 pa
 
 So the breaks of 1.20 to 1.22 with foreign callers come from the overdraft: a wave of them takes it on top of a window's full spare of 175.
 
-**Still open:** the held link, delays, a freeze in which under 20 requests go missing at each gateway (1.490), and the other cases below.
+**Fixed for up to eight gateways.** With the [deeper allowance](edge-shallow-hold-refuses.md), the least rate applies to the row again, if that is the whole edge. A light gateway's gap also keeps the usual rate from falling:
+without that, a cut of some gateways set the hold too low, and only 80% were served afterwards. `AmplificationTest.holdsWhenARowOfLightlyUsedGatewaysIsCutOff` fails without the fix.
+Of 80 random faults at 10 to 40 calls a second for each of 1 to 32 gateways, 34 passed the bound before and 5 after, with the hold on at every size. Four of the five are crashes, because a light gateway saves no rate.
+It costs 1 to 5% of unmarked requests for 20 s after a silence, and the calls of the fault that finished fell from 88 to 76%. For these runs the model's backend was given a burst of at least 30 calls.
 
-**Test.** [The script](../harness/finds/load-K19-simulated-amplification/run) runs `OpenAmplificationTest`, whose six cases are expected to fail, and fail the
+**Tried for larger fleets, and left off.** After a silence of all, 16 gateways with 30 calls a second each served 93% of unmarked requests, 24 served 87%, and 64 served 83%. That trades `amplification` for `recovery`.
+So the 64 gateways whose packets are dropped, once a case of `AmplificationTest`, reach 2.55 and are a case of `OpenAmplificationTest`.
+
+**Still open:** a cut of a large and lightly used fleet, a crash of light gateways (1.74), delays, a freeze in which under 20 requests go missing at each gateway (1.490), and the other cases below.
+
+**Test.** [The script](../harness/finds/load-K19-simulated-amplification/run) runs `OpenAmplificationTest`, whose cases are expected to fail, and fail the
 build once they hold. The last three come from 1,111 random storms on 2 and 12 gateways, of which 29 broke the bound. **The breaks on real processes have no
 test of their own:** 1.32x at capacity, and 1.201x on `thousand`.
 

@@ -6,9 +6,13 @@
 
 **Cause.** The queue left only at the spare, 1.5 a second. Yet a window of the bound holds 1,000 calls, and so has room for 200 more.
 
-**Still open. An advance was tried and undone,** because it [broke the bound](edge-advances-add-up.md). It counted by how much sends had outnumbered first attempts over the last two windows or more. Under 67 first attempts a second, a stuck queue or a booked retry could have the rest of those 200 in advance,
-while its shard answered. The script's 200 were then served within 3.1 s, but the flow's retries were refused for the next 1,140 first attempts.
+**Fix.** A stuck queue may have that room in advance, from [one account for the whole edge](record-closes-starve-in-light-traffic.md). It leaves room for callers who hold a slot, if any has come for one in the last 15 s.
 
-**Test.** The script, and `LightTrafficTest.waitersAreStillServedLateOrNever`, are expected to fail. Without the advance, 139 of 200 expire again.
+**Test.** `LightTrafficTest.waitersAreServedSoon` and `waitersLeaveRoomForThoseWhoHoldASlot` fail without it. The script's 200 were served within 3.2, 4.1 and 6.9 s in three runs.
 
-**What failed.** With the overdraft and the quiet allowance left on beside the debt, a batch of 1,000 reached 1.235x, and 1.243x if they came back as soon as it was paid. They had to stay off until credit was left over.
+**Cost.** As for closes.
+
+**Still open.** The bound has no room for more than about 200, so with `--more` 81 of 300 still expired. They should have been refused at once, but `WaitQueue` takes any path to carry 1,000 a second. That is true if first attempts
+stop, which nobody knows beforehand. No fix was tried. The limits of the account apply too.
+
+**What failed.** An advance for each flow and gateway [broke the bound](edge-advances-add-up.md). When only the advance left room for the slots, the queue took it from the ordinary spare, and 4 booked shoppers lost their checkouts.

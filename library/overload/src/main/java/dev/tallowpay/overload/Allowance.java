@@ -26,6 +26,7 @@ final class Allowance {
     /** No shorter than the shortest silence, so that an earlier window has room for what is lent within it. */
     private static final long LENDING_NANOS = Duration.ofMillis(100).toNanos();
 
+    private final double leastWindow;
     private final Trickle tokens;
 
     /** Runs dry only if first attempts come faster than chance explains. */
@@ -39,7 +40,9 @@ final class Allowance {
     private long lendingFrom;
     private int lent;
 
-    Allowance(long now) {
+    /** @param part of all the servers, the part that holds its total together */
+    Allowance(double part, long now) {
+        leastWindow = part * LEAST_WINDOW;
         tokens = new Trickle(0, Double.MAX_VALUE, now);
         plausible = new Trickle(0, Double.MAX_VALUE, now);
         doubtUntil = now;
@@ -74,7 +77,7 @@ final class Allowance {
             doubt(now);
             adjust(now);
         }
-        if (tokens.tryTake(now, rank.keptPart())) {
+        if (tokens.tryTake(now, keptPart(rank))) {
             return true;
         }
         if (!rank.first()) {
@@ -87,7 +90,7 @@ final class Allowance {
     }
 
     boolean has(Rank rank, long now) {
-        return tokens.has(now, rank.keptPart());
+        return tokens.has(now, keptPart(rank));
     }
 
     /**
@@ -106,8 +109,19 @@ final class Allowance {
 
     private void adjust(long now) {
         double rate = share * total(now);
-        tokens.adjust(Math.max(0, rate - (repaying(now) ? lent : 0)), Math.sqrt(rate), now);
-        plausible.adjust(share * CEILING * usual, 2 * Math.sqrt(rate), now);
+        double chance = Math.sqrt(rate * windowSeconds());
+        tokens.adjust(Math.max(0, rate - (repaying(now) ? lent : 0)), chance, now);
+        plausible.adjust(share * CEILING * usual, 2 * chance, now);
+    }
+
+    /** Chance is that of a window's requests, and in light traffic a window lasts longer than a second. */
+    private double windowSeconds() {
+        return usual > 0 ? Math.max(1, leastWindow / usual) : 1;
+    }
+
+    /** The depth that a longer window adds is there for first attempts, so none of it is kept from them. */
+    private double keptPart(Rank rank) {
+        return rank == Rank.RETRY ? rank.keptPart() : rank.keptPart() / Math.sqrt(windowSeconds());
     }
 
     private boolean repaying(long now) {

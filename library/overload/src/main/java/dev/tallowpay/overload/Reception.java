@@ -68,6 +68,9 @@ public final class Reception {
         if (attempt.patienceNanos() > 0 && (believed || hold.anotherJustLeft())) {
             visit = countAgainstPermits(attempt, visit);
         }
+        if (visit == Visit.BOOKED && !attempt.endsDoubt()) {
+            traffic.slotKept();
+        }
         if (visit == Visit.FIRST) {
             traffic.account(attempt).firstAttempt(hold.ownPart());
             if (unmarkedRead(attempt)) {
@@ -221,6 +224,16 @@ public final class Reception {
     /** Whether a request that is stuck in a queue may go on without waiting for the end of the books. If so, it is counted. */
     public boolean releasesStuck(TrafficClass traffic) {
         return traffic.releasesBesideBooks() && hold.admits(Rank.RETRY);
+    }
+
+    /** Whether a call that has an advance from the {@link Headroom} may go on. If so, it is counted. */
+    public boolean releasesAdvanced() {
+        return hold.admits(Rank.RETRY);
+    }
+
+    /** Whether it is a close whose caller may not know its key's fate. */
+    public boolean isUrgent(Arrival attempt) {
+        return doubts.urgent(attempt);
     }
 
     /** If so, the spare that they earn is spent at the other servers, and none is left for this one. */

@@ -21,6 +21,14 @@ final class RowTraffic {
     /** A caller whose connection closes under it is at another server within this time. */
     private static final long MOVING_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** Longer than the longest fault that is promised. */
+    private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(12).toNanos();
+
+    private static final double GAP_MISSING = 8;
+
+    /** In requests. */
+    private static final double DEMAND_MEMORY = 64;
+
     private record Heard(Report report, long at) {
         boolean fresh(long now) {
             return now - at <= FRESH_NANOS;
@@ -85,16 +93,29 @@ final class RowTraffic {
     void review(boolean silentHere, long now) {
         if (unreported > 0) {
             double latest = unreportedLive * 1e9 / Math.max(SurgeHold.REPORT_PERIOD.toNanos() / 2, now - reportedAt);
-            demand = demand == 0 ? latest : (demand + latest) / 2;
+            demand = demand == 0 ? latest : demand + weightOfPeriod() * (latest - demand);
         }
         others.values().removeIf(heard -> now - heard.at > GONE_NANOS);
         expected = now - expectedUntil > 0 ? 1 : expected;
         boolean absence = expected > 1 + others.size()
                 || others.values().stream().anyMatch(heard -> heard.absentFor(SilenceWatch.PAUSE_NANOS, now));
-        if (absence || silentHere) {
+        boolean gap = isGap(demand, unreported > 0 ? 0 : now - reportedAt)
+                || others.values().stream().anyMatch(heard -> isGap(heard.report.demand(), now - heard.at));
+        if (absence || silentHere || gap) {
             usual.undercounted();
         }
         ownPart = absence && demand > 0 ? Math.min(1, perSecond(now) / servers() / demand) : 1;
+    }
+
+    /** A server with little traffic is not missed by the others. But if this is a fault, it must not lower the usual rate. */
+    private static boolean isGap(double perSecond, long nanos) {
+        return nanos > SilenceWatch.PAUSE_NANOS && nanos < LONGEST_GAP_NANOS && perSecond * nanos / 1e9 > GAP_MISSING;
+    }
+
+    /** A period with few requests says little, and a share that follows chance wastes the hold's allowance. */
+    private double weightOfPeriod() {
+        double requests = Math.max(unreportedLive, demand * SurgeHold.REPORT_PERIOD.toNanos() / 1e9);
+        return Math.min(0.5, requests / DEMAND_MEMORY);
     }
 
     boolean hasNews() {

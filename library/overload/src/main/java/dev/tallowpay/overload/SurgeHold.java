@@ -87,13 +87,20 @@ public final class SurgeHold {
     }
 
     public SurgeHold(Clock clock, int otherServers, Consumer<Report> toOthers) {
+        this(clock, otherServers, 1 + otherServers, toOthers);
+    }
+
+    /** For a server that exchanges reports with only some of all the servers. */
+    public SurgeHold(Clock clock, int otherServers, int allServers, Consumer<Report> toOthers) {
         this.clock = clock;
         this.servers = 1 + otherServers;
         this.toOthers = toOthers;
         long now = clock.nanos();
-        watch = new SilenceWatch(now);
+        // Among more servers, a lightly used one has so small a part of a window that chance would overflow its
+        // allowance.
+        watch = new SilenceWatch(servers == allServers ? servers : 1, now);
         row = new RowTraffic(now);
-        allowance = new Allowance(now);
+        allowance = new Allowance((double) servers / allServers, now);
         cautiousUntil = now;
         disturbedAt = now;
         copiesUntil = now;

@@ -28,6 +28,9 @@ public final class TrafficClass {
     /** That share is earned only for this long after it was last asked for, so none is saved up. */
     private static final long ASKING_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** If nobody has come for a slot for this long, the callers in the books do not retry. */
+    private static final long RETURNING_NANOS = Duration.ofSeconds(15).toNanos();
+
     /** In answers, so that a stall does not make it forget. */
     private static final double COPY_MEMORY = 1024;
 
@@ -46,6 +49,7 @@ public final class TrafficClass {
     private double copyShare;
     private double besideBooks;
     private long askedBesideBooksAt;
+    private long slotKeptAt;
 
     /**
      * @param shards how many paths its calls take that can fail apart
@@ -60,6 +64,7 @@ public final class TrafficClass {
         this.pacer = new Pacer(clock, servers);
         this.firstAttempts = new RateMeter(clock.nanos());
         this.askedBesideBooksAt = clock.nanos() - ASKING_NANOS;
+        this.slotKeptAt = clock.nanos() - RETURNING_NANOS;
         this.polls = new Polls(clock.nanos());
         this.stating = new ReturnAccount(clock, shards);
         this.others = new ReturnAccount(clock, shards);
@@ -181,6 +186,16 @@ public final class TrafficClass {
     /** How far ahead the fullest book has slots. */
     public long bookedAheadNanos() {
         return Math.max(stating.backlogNanos(), others.backlogNanos());
+    }
+
+    void slotKept() {
+        slotKeptAt = clock.nanos();
+    }
+
+    /** At most so many callers hold a slot and are likely to come for it. */
+    public int expectedReturns() {
+        boolean returning = clock.nanos() - slotKeptAt < RETURNING_NANOS;
+        return returning ? (int) Math.ceil(share * usualPerSecond() * bookedAheadNanos() / 1e9) : 0;
     }
 
     public double share() {

@@ -125,6 +125,31 @@ class PacerTest {
         assertThat(released / (5000.0 * SECONDS)).isBetween(0.175 - 0.06, 0.175 - 0.05);
     }
 
+    /** Expected to fail: see journal/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
+    @Test
+    void aSteadyWaitToBeReadStillTurnsBookedRetriesAway() {
+        assertThat(new PacerTest().partOfFullBookReleased(0)).isGreaterThan(0.99);
+        assertThat(new PacerTest().partOfFullBookReleased(60_000_000)).isBetween(0.65, 0.75);
+    }
+
+    private double partOfFullBookReleased(long waitedNanos) {
+        int slots = (int) (5000 * SECONDS * RetryBudget.MAX_SHARE);
+        time.arrivals(t -> 5000, new SplittableRandom(1), () -> {
+            pacer.earn(RetryBudget.MAX_SHARE, waitedNanos, inFlight);
+            send(t -> t);
+        });
+        for (int slot = 0; slot < slots; slot++) {
+            time.after((double) slot * SECONDS / slots, () -> {
+                if (pacer.releasesBooked()) {
+                    released++;
+                    send(t -> t);
+                }
+            });
+        }
+        time.runUntil(SECONDS);
+        return (double) released / slots;
+    }
+
     @Test
     void aCallerWhoSendsInBatchesEarnsItsSpare() {
         for (int batch = 0; batch < 5 * SECONDS; batch++) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.admission;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.overload.ByteAllowance;
+import dev.tallowpay.overload.Headroom;
 import dev.tallowpay.overload.InputQueue;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.RefusedKeys;
@@ -39,6 +40,7 @@ public final class CoordinatedEdge implements Edge {
     private final Service pricing;
     private final EdgeMetrics metrics;
     private final SurgeHold hold;
+    private final Headroom headroom;
     private final Reception reception;
     private final RefusalCopy copy;
     private final Map<Flow, FlowAdmission> flows = new EnumMap<>(Flow.class);
@@ -56,16 +58,15 @@ public final class CoordinatedEdge implements Edge {
         RefusedKeys refused = new RefusalGossip(loop, clock, neighbours).keys();
         copy = new RefusalCopy(loop, neighbours, refused);
         hold = RowHold.start(loop, clock, neighbours, settings.memory());
+        headroom = EdgeHeadroom.start(loop, clock, neighbours);
         var tickets = new TicketOffice(clock, settings.secret(), settings.epochNanos());
         reception = new Reception(clock, refused, tickets, hold, gateways);
         var queueMemory = new ByteAllowance(settings.queueBytes());
-        for (Flow flow : Flow.values()) {
-            if (flow.live()) {
-                var traffic = new TrafficClass(clock, node.roster().shards(), gateways, settings.retryShare());
-                var admission = new FlowAdmission(node, clock, reception, traffic, queueMemory, metrics);
-                flows.put(flow, admission);
-                metrics.watch(flow, admission);
-            }
+        for (Flow flow : EdgeHeadroom.FLOWS) {
+            var traffic = new TrafficClass(clock, node.roster().shards(), gateways, settings.retryShare());
+            var admission = new FlowAdmission(node, clock, reception, traffic, headroom, queueMemory, metrics);
+            flows.put(flow, admission);
+            metrics.watch(flow, admission);
         }
         staleWork = new StaleWorkFilter(loop);
         node.onRoster(this::follow);
@@ -74,6 +75,7 @@ public final class CoordinatedEdge implements Edge {
     private void follow(Roster roster) {
         int gateways = roster.tier(Tier.GATEWAY).size();
         reception.resize(gateways);
+        headroom.resize(gateways);
         flows.values().forEach(flow -> flow.resize(roster.shards(), gateways));
     }
 

@@ -5,6 +5,7 @@ import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Headroom;
 import dev.tallowpay.overload.Reception;
 import dev.tallowpay.overload.TrafficClass;
 import dev.tallowpay.overload.Visit;
@@ -18,6 +19,7 @@ import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.Consumer;
 
@@ -29,11 +31,15 @@ import java.util.function.Consumer;
  * back into the queue, and the pacer pays for its next send too. For any other it is the device.
  */
 final class FlowAdmission implements Backlog.Outlet {
+    /** A call that a fault kept from its last tier for longer came there on top of later ones. */
+    private static final long HELD_UP_NANOS = Duration.ofMillis(100).toNanos();
+
     private final Clock clock;
     private final WorkObserver observer;
     private final Service pricing;
     private final Reception reception;
     private final TrafficClass traffic;
+    private final Headroom.Lane lane;
     private final EdgeMetrics metrics;
     private final Backlog backlog;
 
@@ -45,11 +51,15 @@ final class FlowAdmission implements Backlog.Outlet {
 
     private int inFlight;
 
+    /** When a path was last found closed. */
+    private long closedAt;
+
     FlowAdmission(
             Node node,
             Clock clock,
             Reception reception,
             TrafficClass traffic,
+            Headroom headroom,
             ByteAllowance queueMemory,
             EdgeMetrics metrics) {
         this.clock = clock;
@@ -57,6 +67,8 @@ final class FlowAdmission implements Backlog.Outlet {
         this.pricing = node.dependency(Tier.PRICING);
         this.reception = reception;
         this.traffic = traffic;
+        this.lane = headroom.addKind(traffic::expectedReturns);
+        this.closedAt = clock.nanos();
         this.metrics = metrics;
         this.backlog = new Backlog(node.loop(), clock, node.roster().shards(), queueMemory, this);
     }
@@ -76,6 +88,9 @@ final class FlowAdmission implements Backlog.Outlet {
 
     Visit recognise(Head head) {
         Visit visit = reception.recognise(head, traffic);
+        if (visit == Visit.FIRST) {
+            lane.firstAttempt(clock.nanos());
+        }
         metrics.arrived(head.flow(), visit);
         return visit;
     }
@@ -106,6 +121,7 @@ final class FlowAdmission implements Backlog.Outlet {
     private void noteRefusal(int shard, Cause cause) {
         if (Backlog.closes(cause)) {
             closed.set(shard);
+            closedAt = clock.nanos();
         }
     }
 
@@ -139,13 +155,38 @@ final class FlowAdmission implements Backlog.Outlet {
         boolean givesWay =
                 repeatsClose(job.head(), job.visit()) && closed.get(job.head().shard());
         Reception.Entry entry = reception.admit(job.head(), givesWay ? Visit.WALK_IN : job.visit(), traffic, inFlight);
+        boolean retry = job.visit() != Visit.FIRST;
+        if (retry) {
+            entry = withinHeadroom(job, entry);
+        }
         if (entry == Reception.Entry.REFUSED) {
             refuse(job, Cause.RETRY_BUDGET);
             return;
         }
-        boolean retry = job.visit() != Visit.FIRST;
         CallContext context = context(job, mayWait, retry, entry == Reception.Entry.AS_PROBE, job.claim());
         new Dispatch(job, context, Origin.ARRIVAL).send();
+    }
+
+    /** Corrects what the pacer has said of a retry by what is left at the whole edge. */
+    private Reception.Entry withinHeadroom(Job job, Reception.Entry paced) {
+        Head head = job.head();
+        if (paced == Reception.Entry.REFUSED) {
+            return reception.isUrgent(head) && advances(head.shard(), true) ? Reception.Entry.AS_PROBE : paced;
+        }
+        if (paced == Reception.Entry.AS_PROBE || traffic.deserted()) {
+            return paced;
+        }
+        boolean due = job.visit() == Visit.BOOKED;
+        boolean fits = (due && reception.isUrgent(head)) ? lane.allowsOverdraft() : lane.hasRoom(due);
+        return fits ? paced : Reception.Entry.REFUSED;
+    }
+
+    /** A window's room is given once, so none is spent on a shard that may not answer. */
+    private boolean advances(int shard, boolean urgent) {
+        return answering.get(shard)
+                && !closed.get(shard)
+                && lane.advances(traffic.share(), urgent)
+                && reception.releasesAdvanced();
     }
 
     private boolean waitsAtClosedPath(Job job) {
@@ -175,12 +216,13 @@ final class FlowAdmission implements Backlog.Outlet {
 
     @Override
     public boolean hasSpare() {
-        return reception.releasesSpare(traffic);
+        return lane.hasRoom(false) && reception.releasesSpare(traffic);
     }
 
     @Override
     public boolean hasRoomForStuck(int shard) {
-        return answering.get(shard) && reception.releasesStuck(traffic);
+        return advances(shard, false)
+                || (answering.get(shard) && lane.hasRoom(false) && reception.releasesStuck(traffic));
     }
 
     @Override
@@ -234,6 +276,7 @@ final class FlowAdmission implements Backlog.Outlet {
         void send() {
             observer.started(WorkObserver.Work.HANDLER, context, sentAt);
             inFlight++;
+            lane.sent(sentAt);
             pricing.call(new Call(context, job.head().shard(), job.body()), this);
         }
 
@@ -242,10 +285,12 @@ final class FlowAdmission implements Backlog.Outlet {
             inFlight--;
             if (!(reply instanceof Reply.Refused) || context.feedback().wasSentOn()) {
                 answering.set(job.head().shard(), reply instanceof Reply.Answer);
+            } else {
+                lane.keptBack();
             }
             traffic.learn(reply instanceof Reply.Answer, context.feedback().retryShare());
             if (reply instanceof Reply.Answer) {
-                traffic.pacer().landed(readyAt, sentAt, context.feedback().landedBy(clock.nanos()));
+                landed(context.feedback().landedBy(clock.nanos()));
             }
             switch (reply) {
                 case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
@@ -256,6 +301,13 @@ final class FlowAdmission implements Backlog.Outlet {
                     seeOff(job.head(), job.visit(), reply, job.done());
                 }
                 case Reply.Refused(Cause cause) -> refused(cause);
+            }
+        }
+
+        private void landed(long at) {
+            traffic.pacer().landed(readyAt, sentAt, at);
+            if (at - sentAt > HELD_UP_NANOS && closedAt - sentAt > 0) {
+                lane.landedLate();
             }
         }
 

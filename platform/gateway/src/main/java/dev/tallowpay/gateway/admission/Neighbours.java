@@ -21,7 +21,7 @@ final class Neighbours {
         TRAFFIC,
         DISTRUST,
         DISTRUST_TO_PASS_ON,
-        /** Has no reader. It opens a link before that is needed. */
+        /** Empty, it opens a link before that is needed. Its body is for {@link EdgeHeadroom}: 0.4.0 fails on a new topic. */
         HELLO
     }
 

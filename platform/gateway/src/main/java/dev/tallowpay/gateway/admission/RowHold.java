@@ -19,6 +19,7 @@ final class RowHold {
         var hold = new SurgeHold(
                 clock,
                 neighbours.grid().row().size(),
+                neighbours.grid().gateways(),
                 report -> neighbours.send(neighbours.grid().row(), Topic.TRAFFIC, write(report)));
         neighbours.listen(Topic.TRAFFIC, (from, figures) -> hold.heard(from.index(), read(figures)));
         memory.recall(hold::resume);

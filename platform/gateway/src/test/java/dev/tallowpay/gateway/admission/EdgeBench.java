@@ -254,7 +254,8 @@ final class EdgeBench {
 
         @Override
         public boolean send(Peer to, byte[] message) {
-            newsBytes += message[0] == Neighbours.Topic.TRAFFIC.ordinal() ? 0 : message.length;
+            Neighbours.Topic topic = Neighbours.Topic.values()[message[0]];
+            newsBytes += topic == Neighbours.Topic.TRAFFIC || topic == Neighbours.Topic.HELLO ? 0 : message.length;
             Gateway reader = gateways.get(to.index());
             reader.after(Duration.ofMillis(1), () -> reader.receiver.accept(self, message));
             return true;

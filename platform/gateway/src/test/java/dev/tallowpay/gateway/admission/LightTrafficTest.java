@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,38 +24,85 @@ class LightTrafficTest {
 
     private final SplittableRandom random = new SplittableRandom(5);
     private final Windows organic = new Windows();
+    private final Windows organicPayments = new Windows();
+    private final Windows paymentsSent = new Windows();
     private final List<Long> servedAt = new ArrayList<>();
 
-    /** Expected to fail: see journal/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
     @ParameterizedTest
-    @CsvSource({"1,10", "1,20", "2,20"})
-    void keysInDoubtAreStillClosedLate(int gateways, int perSecond) {
+    @CsvSource({"1,10", "1,20", "2,20", "2,50"})
+    void keysInDoubtAreClosedInTime(int gateways, int perSecond) {
         var shop = new Cluster(gateways, perSecond);
         shop.batch(190, STALL_S + 2, key -> shop.close(key, true));
 
         assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
-        assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 15 * SECOND).hasSizeLessThan(190);
+        assertThat(servedAt).hasSize(190).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
     }
 
-    /** Expected to fail: see journal/record-waiters-expire-in-light-traffic.md. It passes for as long as the bug shows. */
     @ParameterizedTest
     @CsvSource({"1,10", "1,20", "2,20"})
-    void waitersAreStillServedLateOrNever(int gateways, int perSecond) {
+    void waitersAreServedSoon(int gateways, int perSecond) {
         var shop = new Cluster(gateways, perSecond);
         shop.batch(190, STALL_S + 2, shop::await);
 
         assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
-        assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 5 * SECOND).hasSizeLessThan(190);
+        assertThat(servedAt).hasSize(190).allMatch(at -> at <= STALL_ENDS + 5 * SECOND);
     }
 
-    /** Expected to fail: see journal/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
     @ParameterizedTest
     @CsvSource({"1,30", "1,60", "2,60"})
-    void aLargerBatchStillBreaksTheBound(int gateways, int perSecond) {
+    void aLargerBatchKeepsTheBound(int gateways, int perSecond) {
         var shop = new Cluster(gateways, perSecond);
         shop.batch(1000, STALL_S + 2, key -> shop.close(key, true));
 
-        assertThat(shop.worstWindow()).isGreaterThan(1.2).isLessThan(1.26);
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(servedAt).hasSizeGreaterThan(900);
+    }
+
+    /** The ledger's window holds payments alone, and so lasts longer than that of pricing. */
+    @ParameterizedTest
+    @CsvSource({"1,20,20", "4,40,20", "1,20,300", "2,30,300"})
+    void flowsAndGatewaysShareOneAdvance(int gateways, int payments, int edits) {
+        var shop = new Cluster(gateways, payments);
+        shop.steady(Flow.CART, edits);
+        shop.batch(400, STALL_S + 2, key -> shop.close(key, true));
+        shop.batch(250, STALL_S + 2, key -> shop.await(Flow.CART, key));
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(paymentsSent.worstOver(organicPayments, 0)).isLessThanOrEqualTo(1.2);
+    }
+
+    /** The books of the edits leave no room for an advance, and hardly any for an overdraft. */
+    @ParameterizedTest
+    @CsvSource({"1,20,300", "2,20,300", "1,100,100", "4,100,200"})
+    void closesDoNotOverdrawOnTopOfAnotherFlowsBook(int gateways, int payments, int edits) {
+        var shop = new Cluster(gateways, payments);
+        shop.shoppersReturn = true;
+        shop.steady(Flow.CART, edits);
+        shop.batch(200, STALL_S + 2, key -> shop.close(key, true));
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(servedAt).hasSize(200);
+    }
+
+    @Test
+    void waitersLeaveRoomForThoseWhoHoldASlot() {
+        var shop = new Cluster(1, 20);
+        shop.shoppersReturn = true;
+        shop.batch(190, STALL_S + 2, shop::await);
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(shop.shoppersLost).isZero();
+        assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 5 * SECOND).hasSizeGreaterThan(90);
+    }
+
+    /** Expected to fail: see journal/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
+    @Test
+    void withAGatewayDownKeysInDoubtAreStillClosedLate() {
+        var shop = new Cluster(2, 1, 20);
+        shop.batch(190, STALL_S + 2, key -> shop.close(key, true));
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(servedAt).hasSize(190).anyMatch(at -> at > STALL_ENDS + 15 * SECOND);
     }
 
     /** The others are refused in the stall, so the books are full for 25 s. */
@@ -72,18 +120,56 @@ class LightTrafficTest {
         private final EdgeBench bench;
         private final Backend backend;
 
+        boolean shoppersReturn;
+        int shoppersLost;
+
         Cluster(int gateways, int perSecond) {
-            this.gateways = gateways;
+            this(gateways, gateways, perSecond);
+        }
+
+        Cluster(int gateways, int running, int perSecond) {
+            this.gateways = running;
             bench = new EdgeBench(gateways);
+            IntStream.range(running, gateways).forEach(bench::pause);
             backend = new Backend(bench, 1, 5000);
-            bench.pricing = backend;
+            bench.pricing = (call, done) -> {
+                if (call.context().flow() == Flow.PAYMENT) {
+                    paymentsSent.count(bench.nanos());
+                }
+                backend.call(call, done);
+            };
             bench.guardRoutes();
             backend.freeze(1, STALL_S, STALL_S + 4);
+            steady(Flow.PAYMENT, perSecond);
+        }
+
+        void steady(Flow flow, int perSecond) {
             for (long at = 0; at < 200 * SECOND; at += SECOND / perSecond) {
                 bench.at(at, () -> {
-                    organic.count(bench.nanos());
-                    send(random.nextLong(), false, 2, _ -> {});
+                    countOrganic(flow);
+                    shop(flow, random.nextLong(), bench.nanos() + 40 * SECOND);
                 });
+            }
+        }
+
+        private void shop(Flow flow, long key, long givesUpAt) {
+            send(flow, key, false, 2, verdict -> {
+                if (verdict.reply() instanceof Reply.Answer || !shoppersReturn) {
+                    return;
+                }
+                long returnsAt = bench.nanos() + verdict.retryAfterNanos();
+                if (returnsAt < givesUpAt) {
+                    bench.at(returnsAt, () -> shop(flow, key, givesUpAt));
+                } else {
+                    shoppersLost++;
+                }
+            });
+        }
+
+        private void countOrganic(Flow flow) {
+            organic.count(bench.nanos());
+            if (flow == Flow.PAYMENT) {
+                organicPayments.count(bench.nanos());
             }
         }
 
@@ -100,9 +186,9 @@ class LightTrafficTest {
 
         void close(long key, boolean first) {
             if (first) {
-                organic.count(bench.nanos());
+                countOrganic(Flow.PAYMENT);
             }
-            send(key, true, 2, verdict -> {
+            send(Flow.PAYMENT, key, true, 2, verdict -> {
                 if (verdict.reply() instanceof Reply.Answer) {
                     servedAt.add(bench.nanos());
                 } else {
@@ -112,18 +198,22 @@ class LightTrafficTest {
         }
 
         void await(long key) {
-            organic.count(bench.nanos());
-            send(key, false, 30, verdict -> {
+            await(Flow.PAYMENT, key);
+        }
+
+        void await(Flow flow, long key) {
+            countOrganic(flow);
+            send(flow, key, false, 30, verdict -> {
                 if (verdict.reply() instanceof Reply.Answer) {
                     servedAt.add(bench.nanos());
                 }
             });
         }
 
-        private void send(long key, boolean close, int deadlineS, Consumer<Verdict> done) {
+        private void send(Flow flow, long key, boolean close, int deadlineS, Consumer<Verdict> done) {
             long now = bench.nanos();
             var deadline = new Deadline(now + deadlineS * SECOND);
-            var head = new Head(Flow.PAYMENT, 0, key, !close, close, key, now, deadline, 0, 0, null);
+            var head = new Head(flow, 0, key, !close, close, key, now, deadline, 0, 0, null);
             bench.submit(
                     random.nextInt(gateways), new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1), done);
         }

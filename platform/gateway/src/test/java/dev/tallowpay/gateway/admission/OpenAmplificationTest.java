@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.admission;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.BROWNOUT;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.CRASH;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.DELAY;
+import static dev.tallowpay.gateway.admission.Mishap.Kind.DROP;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.FREEZE;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.HOLD;
 import static dev.tallowpay.gateway.admission.Mishap.Kind.STALL;
@@ -37,10 +38,20 @@ class OpenAmplificationTest {
                         List.of(new Mishap(HOLD, 64, 10, 14)),
                         1),
                 argumentSet(
+                        "dropped packets in light traffic",
+                        new Load(64, 1920, 30, 0),
+                        List.of(new Mishap(DROP, 64, 10, 14)),
+                        1),
+                argumentSet(
                         "a freeze of 1 s in light traffic",
                         new Load(32, 416, 30, 0),
                         List.of(new Mishap(FREEZE, 31, 10, 11)),
                         26),
+                argumentSet(
+                        "a crash in light traffic",
+                        new Load(4, 136, 30, 0.5),
+                        List.of(new Mishap(CRASH, 4, 20, 28)),
+                        77),
                 argumentSet("a delay of 25 s", new Load(2, 4000, 30, 0), List.of(new Mishap(DELAY, 2, 10, 35)), 1),
                 argumentSet(
                         "some of 12 gateways are lost in a stall",

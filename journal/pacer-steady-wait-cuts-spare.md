@@ -1,0 +1,11 @@
+# A steady wait to be read cuts the spare
+
+**Found by** a [review of the tests](tests-made-strict.md).
+
+**How it showed.** In simulation, when every request waits 60 ms in its socket, the pacer releases 0.118 retries for each first attempt. The books are filled for 0.167, so over a quarter of the callers who come when told are refused.
+
+**Cause.** A gateway that is 60 ms behind may catch up at any moment. That second then holds 1.06 times its first attempts, and its spare has already been spent. With the full spare it would reach 1.235.
+
+**Still open; nothing was built.** So the pacer cannot release more within the bound, unless a gateway that has caught up delays first attempts. The books could instead be filled for the lower spare, but only if the wait began before the slots were given.
+
+**Test.** `PacerTest.aSteadyWaitToBeReadStillTurnsBookedRetriesAway` is expected to fail.

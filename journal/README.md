@@ -318,6 +318,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A store host that a rotation had skipped kept the others from starting](ops-skipped-host-blocks-cold-start.md)
 - [`up` said "Taking writes" beside a group that had lost history](ops-up-passes-lost-history.md)
 - [`status` showed no change under way after a growth was interrupted](ops-status-hides-unfinished-growth.md)
+- [`apply` that gave a host its DNS name stopped that host's stateless nodes](ops-apply-of-dns-names-stops-tiers.md)
+- [After an `apply` by root, no node of the service's user started again](ops-root-apply-stops-every-start.md)
 - [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
 - [A gateway host that missed a retirement went unseen](missed-retirement-goes-unseen.md)
 - [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)

@@ -34,7 +34,7 @@ final class ApplyCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster whole = dir.open();
+        Cluster whole = dir.toChange().open();
         Cluster cluster = host.map(whole::asHost).orElse(whole);
         cluster.requireOriginal();
         new Directory(cluster).refresh();

@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.Copies;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.NodeUser;
 import dev.tallowpay.cluster.Seeding;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.rpc.Tier;
@@ -22,6 +23,12 @@ final class ClusterDir {
 
     boolean exists() {
         return Cluster.exists(dir);
+    }
+
+    /** For a command that changes the folder or launches nodes. */
+    ClusterDir toChange() {
+        new NodeUser(dir).require();
+        return this;
     }
 
     Cluster open() {
@@ -81,6 +88,7 @@ final class ClusterDir {
 
     /** Makes the folder, or puts the topology in force. What hosts must agree on changes only while all are stopped. */
     Cluster init(Optional<String> named) {
+        new NodeUser(dir).require();
         Seeding.requireFinished(dir);
         if (exists()) {
             Cluster cluster = open();

@@ -33,7 +33,7 @@ final class ReplaceCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.open();
+        Cluster cluster = dir.toChange().open();
         // A folder that has never started a node is a fresh copy, on the machine that is to take them.
         Cluster here = host.filter(_ -> cluster.host().isEmpty() && !cluster.anyRunning())
                 .map(cluster::asHost)

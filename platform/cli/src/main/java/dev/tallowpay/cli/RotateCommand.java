@@ -26,7 +26,7 @@ final class RotateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Cluster cluster = dir.openOriginal();
+        Cluster cluster = dir.toChange().openOriginal();
         KeyNews news = new KeyNews(cluster);
         try {
             change(new Rotation(cluster, key));

@@ -16,7 +16,7 @@ final class RunCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = dir.openCurrent();
+        Cluster cluster = dir.toChange().openCurrent();
         Slot slot = cluster.slot(node);
         ClusterDir.join(cluster.hosting(slot)).become(slot);
     }

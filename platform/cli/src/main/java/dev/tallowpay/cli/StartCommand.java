@@ -19,7 +19,7 @@ final class StartCommand implements Runnable {
 
     @Override
     public void run() {
-        Cluster cluster = ClusterDir.join(dir.openCurrent());
+        Cluster cluster = ClusterDir.join(dir.toChange().openCurrent());
         cluster.start(nodes.stream().map(cluster::slot).toList());
     }
 }

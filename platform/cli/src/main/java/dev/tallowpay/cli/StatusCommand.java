@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "status", description = "Lists this machine's nodes, with leaders, lag, and who is shedding why.")
 final class StatusCommand implements Runnable {
     private static final String ROW = "%-12s %-8s %8s  %s";
-    private static final Set<String> IN_COLUMNS = Set.of("name", "state", "pid", FolderMark.FACT);
+    private static final Set<String> IN_COLUMNS = Set.of("name", "state", "pid", "address", FolderMark.FACT);
 
     @Mixin
     private ClusterDir dir = new ClusterDir();

@@ -134,6 +134,7 @@ record Folder(Path dir) {
     void keep(ClusterMap map) {
         try {
             maps().prefer(map);
+            new NodeUser(dir).giveBack(maps().file(map.stamp()));
         } catch (IOException e) {
             throw new ClusterException("cannot write to " + maps().dir(), e);
         }

@@ -61,6 +61,7 @@ final class Health {
         facts.put("name", node.self().name());
         facts.put("pid", ProcessHandle.current().pid());
         facts.put(FolderMark.FACT, folder);
+        facts.put("address", map.address());
         facts.put("state", state());
         if (membership.awaitsConfirmation()) {
             facts.put("refusing", "until two replicas of a store group confirm the token key");

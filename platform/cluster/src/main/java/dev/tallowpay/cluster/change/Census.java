@@ -171,9 +171,11 @@ public final class Census {
                 && facts(replica).path("holders").path("age").asLong() < remembered;
     }
 
+    /** An earlier process may answer in its place, if its address has only got another name. */
     boolean ready(Posting node) {
         JsonNode facts = facts(node);
         return facts.path("state").asText().equals("ready")
+                && facts.path("address").asText(node.address()).equals(node.address())
                 && facts.path("generation").asInt() == node.generation();
     }
 

@@ -100,7 +100,7 @@ public record MapFolder(Path dir) {
         }
     }
 
-    private Path file(long stamp) {
+    public Path file(long stamp) {
         return dir.resolve(HexFormat.of().toHexDigits(stamp));
     }
 }

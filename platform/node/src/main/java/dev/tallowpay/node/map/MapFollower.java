@@ -37,6 +37,7 @@ public final class MapFollower {
     private final ClusterMap first;
     private final Roster firstRoster;
     private final Peer self;
+    private final String address;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("map").daemon().factory());
 
@@ -54,12 +55,18 @@ public final class MapFollower {
         firstRoster = view.rosterOf(first)
                 .orElseThrow(() -> new IOException("the cluster's map has no " + own.name() + " here any more"));
         self = view.self();
+        address = own.address();
         versionInUse = first.version();
         newest = MapText.format(first).getBytes(UTF_8);
     }
 
     public Peer self() {
         return self;
+    }
+
+    /** As the map spells it. */
+    public String address() {
+        return address;
     }
 
     public Roster firstRoster() {

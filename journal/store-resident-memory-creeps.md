@@ -1,4 +1,4 @@
-# A store's resident memory creeps up
+# A store's resident memory crept up
 
 **Found by** [a soak of one state machine](K16-run-contents.md).
 
@@ -12,6 +12,15 @@
 
 `jcmd PID System.trim_native_heap` then brought it back to 156. It rises in steps, probably with the largest merge so far; that was not shown, nor that the steps end.
 
-**Still open.** `-XX:TrimNativeHeapInterval` in the store's JVM flags is the likely fix. A trim holds the allocator's locks and splits huge pages, and what that costs under load was not measured.
+**Fix.** Store nodes run with `-XX:TrimNativeHeapInterval=5000`.
 
-**Test.** [The script](../harness/finds/store-resident-memory-creeps/run) runs the state machine without Raft or links. Its one run rose from 163 to 179 MiB, just short of its first limit, a tenth of all that is resident. Most of that is the JVM itself, so the limit is now a quarter of the heap. It was not run again, nor was its control.
+**Tests.** [The script](../harness/finds/store-resident-memory-creeps/run) runs the state machine without Raft or links, and now takes that flag from a real store node's command line. Its limit is unchanged: a rise of 8 MiB from the second million to the last. One run each, in MiB:
+
+| Million writes | 2 | 4 | 6 | 8 | 10 | 12 | 14 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 158 | 159 | 159 | 168 | 173 | 173 | 173 |
+| After | 140 | 138 | 140 | 136 | 152 | 145 | 144 |
+
+Memory still rises between trims, as at 10 million, so the script fails if its last sample falls on such a peak. Its control was not run. `JvmCommandTest` checks the flag, and failed before.
+
+**Cost.** A trim holds the allocator's locks. In a drill at 300 requests a second, on a busy machine, 36 trims took 2.4 ms at the median and 12 ms at most. It also splits huge pages. Neither was measured at capacity.

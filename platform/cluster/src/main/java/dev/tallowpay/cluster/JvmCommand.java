@@ -57,6 +57,9 @@ final class JvmCommand {
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
 
+    /** glibc would keep all that a store's largest merge has freed. See journal/store-resident-memory-creeps.md. */
+    private static final String TRIM = "-XX:TrimNativeHeapInterval=5000";
+
     private final Folder folder;
     private final Topology topology;
     private final Scheduling scheduling;
@@ -137,6 +140,9 @@ final class JvmCommand {
         words.addAll(collectorFlags(slot.tier(), plan.heapMib()));
         if (plan.heapMib() >= ROOMY_HEAP_MIB) {
             words.addAll(ROOMY);
+        }
+        if (slot.tier() == Tier.STORE) {
+            words.add(TRIM);
         }
         words.addAll(scheduling.compilerFlags(Runtime.getRuntime().availableProcessors()));
         words.addAll(plan.jvmFlags());

@@ -347,14 +347,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Nothing compares the replicas' contents](replicas-are-not-compared.md)
 - [A replica that was started on a full disk exited](store-start-on-full-disk.md)
 - [No node was launched while the cluster's folder was on a full disk](store-full-folder-launches-nothing.md)
-- [A store's resident memory creeps up](store-resident-memory-creeps.md)
+- [A store's resident memory crept up](store-resident-memory-creeps.md)
 - [Putting the newest data back destroyed it](store-newest-data-put-back-is-overwritten.md)
 - [A replica that was rebuilt from the log forgot the padded keys of 0.3.0](store-rebuilt-replica-forgets-padded-keys.md)
 - [A paused virtual machine charges a replaced price](paused-vm-charges-old-price.md)
 - [Two ways in which a stall still gives a 500 with no hint](api-bare-500s-that-remain.md)
 - [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
-- [A bad table in each of three replicas is not repaired](store-three-bad-tables.md)
+- [A bad table in each of three replicas was not repaired](store-three-bad-tables.md)
+- [Three bad tables are not repaired once the logs have been cut](store-three-bad-tables-cut-log.md)
 - [One unreadable block crashed a replica at every start](store-unreadable-block.md)
 - [A vote-out beside a full disk](store-vote-out-beside-full-disk.md)
 - [Nobody was voted out while leaders kept changing](vote-out-across-leaders.md)

@@ -15,7 +15,7 @@
 **Tests.** `RepairTest`, whose cases were seen to fail on the old code, and `StateFilesTest.aJournalIsMended…`. The script serves 30 of 30, and all three end sound.
 
 **Still open.** Tables and runs differ between replicas, so they are not mended. If all three replicas have a bad block in one of those, they serve on, each as far as it can, but stay damaged.
-`harness/finds/store-three-bad-tables` shows that: 10 of 10 checkouts were served, and no replica was repaired.
-If no state opens, the shard stops. Rebuilding runs from the journal, or a state from a log that is still whole, was not tried.
+`harness/finds/store-three-bad-tables-cut-log` shows that: 10 of 10 checkouts were served, and no replica was repaired.
+If no state opens, the shard stops. Rebuilding runs from the journal was not tried. A state is [now built from a log that is still whole](store-three-bad-tables.md).
 
 **Cost.** A damaged leader may serve for the half second before it hands over. Every read is checked, so that gives no wrong answer.

@@ -156,6 +156,29 @@ class DamagedFolderTest {
         }
     }
 
+    @Test
+    void threeStatesThatDoNotOpenAreBuiltAgainFromAWholeLog() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("cluster"), "tiny")) {
+            Stores stores = withColdData(cluster);
+            long balance = cluster.balance("shopper:ada");
+            stores.stop(0, 1, 2);
+            for (int i = 0; i < 3; i++) {
+                Files.delete(largest(stores.folder(i).resolve("state/db"), ".sst"));
+            }
+
+            for (int i = 0; i < 3; i++) {
+                stores.start(i);
+            }
+
+            for (int i = 0; i < 3; i++) {
+                stores.awaitReady(i);
+            }
+            stores.assertKept("cold", WRITES);
+            assertThat(cluster.balance("shopper:ada")).isEqualTo(balance);
+            assertSound(stores);
+        }
+    }
+
     private interface Mishap {
         void befall(Path folder) throws IOException;
     }

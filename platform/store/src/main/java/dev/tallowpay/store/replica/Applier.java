@@ -11,7 +11,6 @@ import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.cut.CheckpointSource;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
-import dev.tallowpay.store.state.StateMachine.Vintage;
 import dev.tallowpay.store.state.StorageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -100,6 +99,15 @@ final class Applier implements CheckpointSource {
 
     Map<String, Object> status() {
         return status;
+    }
+
+    Custody custody() {
+        return custody;
+    }
+
+    /** For the caller's thread to fill, and then to {@link #restore} from. */
+    StateMachine anotherIn(Path folder) throws IOException {
+        return state.anotherIn(folder);
     }
 
     Progress progress() {
@@ -244,20 +252,8 @@ final class Applier implements CheckpointSource {
             return;
         }
         Batch batch = Fence.open(committed.entry().getPayload());
-        if (committed.entry().getPayload().isEmpty()) {
-            state.beforeTerm(Vintage.FORMAT_1);
-        } else if (batch.getNonce() != 0) {
-            state.beforeTerm(custody.beganInFormat1() ? Vintage.AFTER_FORMAT_1 : Vintage.LATER);
-        }
-        List<byte[]> commands = new ArrayList<>(batch.getCommandsCount());
-        for (int i = 0; i < batch.getCommandsCount(); i++) {
-            if (Fence.inTime(batch, i)) {
-                commands.add(batch.getCommands(i).toByteArray());
-            }
-        }
-        long time = Math.max(batch.getLogTimeMicros() / 1_000, state.appliedTimeMillis());
-        Iterator<byte[]> answers = state.apply(
-                        committed.index(), committed.entry().getTerm(), time, commands, waiting > 0)
+        Iterator<byte[]> answers = Entries.apply(
+                        state, custody, committed.index(), committed.entry(), batch, waiting > 0)
                 .iterator();
         if (state.appliedAWrite()) {
             watermark.raise(new Position(committed.index(), committed.entry().getTerm()));

@@ -2,13 +2,17 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.Storage;
+import dev.tallowpay.raft.wire.Entry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 
 /**
  * What a replica does about a damaged state. It asks its peers in turn for theirs. But they may all be damaged, each
- * elsewhere, or the failure may have passed, so it also keeps its own state going. Use it on the loop.
+ * elsewhere, or the failure may have passed, so it also keeps its own state going. When neither peer has helped, it builds a
+ * state from its log, if that is whole. Use it on the loop.
  */
 final class Repair {
     private static final long REOPEN_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -16,6 +20,9 @@ final class Repair {
     private static final long LONGEST_REST_NANOS = Duration.ofMinutes(1).toNanos();
 
     private static final long FIRST_REST_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final int PEERS = 2;
+    private static final int REPLAY_STEP_BYTES = 512 << 10;
 
     private final int self;
     private final Raft raft;
@@ -71,6 +78,9 @@ final class Repair {
     private void fetch(int leader, long now) {
         if (snapshots.fetching()) {
             fetchAt = now + restNanos;
+        } else if (now - fetchAt >= 0 && attempts >= PEERS && logHasAll()) {
+            attempts = 0;
+            snapshots.replay(this::readOnLoop, raft.commitIndex());
         } else if (now - fetchAt >= 0) {
             List<Integer> others = raft.membership().voters().stream()
                     .filter(voter -> voter != leader && voter != self)
@@ -78,5 +88,17 @@ final class Repair {
             snapshots.fetchFrom(attempts++ % 2 == 0 || others.isEmpty() ? leader : others.getFirst());
             restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
         }
+    }
+
+    private boolean logHasAll() {
+        return log.base().index() == 0
+                && raft.commitIndex()
+                        >= Math.max(1, applier.progress().applied().index());
+    }
+
+    private List<Entry> readOnLoop(long from, long to) throws InterruptedException {
+        BlockingQueue<List<Entry>> read = new ArrayBlockingQueue<>(1);
+        loop.execute(() -> read.add(from > log.base().index() ? log.read(from, to, REPLAY_STEP_BYTES) : List.of()));
+        return read.take();
     }
 }

@@ -20,6 +20,7 @@ final class Snapshots implements AutoCloseable {
     private final Map<Integer, SnapshotSource> sources = new HashMap<>();
     private final Function<Integer, SnapshotSource> newSource;
     private final SnapshotFetcher fetcher;
+    private final Replay replay;
     private final Applier applier;
 
     /** The log after this index is kept during a fetch, so a snapshot need not be as new as a damaged state. */
@@ -40,35 +41,45 @@ final class Snapshots implements AutoCloseable {
                 applier::lookForDamage,
                 chunk -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunk(chunk))));
+        SnapshotFetcher.Installer installer = (snapshot, _) -> {
+            Lineage lineage = data.lineageOf(snapshot);
+            // Until the loop has heard of it, the transfer must count as under way, or another would begin.
+            CountDownLatch heard = new CountDownLatch(1);
+            applier.restore(
+                    snapshot,
+                    keptAfter,
+                    position -> loop.execute(() -> {
+                        restored.accept(position, lineage);
+                        heard.countDown();
+                    }));
+            heard.await();
+        };
         fetcher = new SnapshotFetcher(
                 folder.resolve("incoming"),
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
                 file -> StateFiles.verifyOrMend(file, data.state()),
-                (fetched, _) -> {
-                    Lineage lineage = data.lineageOf(fetched);
-                    // Until the loop has heard of it, the transfer must count as under way, or another would begin.
-                    CountDownLatch heard = new CountDownLatch(1);
-                    applier.restore(
-                            fetched,
-                            keptAfter,
-                            position -> loop.execute(() -> {
-                                restored.accept(position, lineage);
-                                heard.countDown();
-                            }));
-                    heard.await();
-                });
+                installer);
+        replay = new Replay(folder.resolve("replayed"), applier, installer);
     }
 
     void fetchFrom(int source) {
         if (!fetching()) {
             keptAfter = applier.progress().durableIndex();
         }
-        fetcher.fetchFrom(source);
+        if (!replay.active()) {
+            fetcher.fetchFrom(source);
+        }
+    }
+
+    /** Takes a snapshot from this replica's own log instead. No transfer may be under way. */
+    void replay(Replay.Source log, long through) {
+        keptAfter = 0;
+        replay.start(log, through);
     }
 
     boolean fetching() {
-        return fetcher.active();
+        return fetcher.active() || replay.active();
     }
 
     void receive(int from, Message message) {
@@ -95,6 +106,7 @@ final class Snapshots implements AutoCloseable {
     @Override
     public void close() {
         fetcher.close();
+        replay.close();
         sources.values().forEach(SnapshotSource::close);
     }
 }

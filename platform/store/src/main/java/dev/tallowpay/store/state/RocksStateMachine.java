@@ -22,6 +22,8 @@ public final class RocksStateMachine implements StateMachine {
 
     private static final Duration REOPEN_EVERY = Duration.ofMillis(500);
 
+    private static final MemoryBudget SMALL = MemoryBudget.forHeap(32 << 20);
+
     /** Everything that a restore replaces. */
     private record Opened(
             Database database,
@@ -79,10 +81,8 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public void beforeTerm(Vintage vintage) {
-        if (vintage != Vintage.LATER) {
-            opened().shard().spellings().expect();
-        }
+    public void beganInFormat1() {
+        opened().shard().spellings().expect();
     }
 
     @Override
@@ -209,6 +209,13 @@ public final class RocksStateMachine implements StateMachine {
                 LockSupport.parkNanos(REOPEN_EVERY.toNanos());
             }
         }
+    }
+
+    @Override
+    public StateMachine anotherIn(Path root) throws IOException {
+        StateMachine another = new RocksStateMachine(root, id, SMALL, hashBits, new PrometheusRegistry());
+        another.reopen();
+        return another;
     }
 
     @Override

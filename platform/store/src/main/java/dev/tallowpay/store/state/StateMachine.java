@@ -33,16 +33,8 @@ public interface StateMachine extends AutoCloseable {
         return field == StoreRequest.DELIVER_FIELD_NUMBER || field == StoreRequest.SHIPMENT_FIELD_NUMBER;
     }
 
-    /** Which format a term of the log was written in. */
-    enum Vintage {
-        FORMAT_1,
-        /** A later one, in a history that began in format 1. */
-        AFTER_FORMAT_1,
-        LATER
-    }
-
-    /** Call just before applying the entry that opens a term. */
-    void beforeTerm(Vintage vintage);
+    /** Says that the history began in format 1, which a state that is built from the log cannot tell. Call before an entry. */
+    void beganInFormat1();
 
     /**
      * Applies the commands of one log entry, in order. Indexes must rise, and may skip.
@@ -117,6 +109,9 @@ public interface StateMachine extends AutoCloseable {
      * @throws IOException if the checkpoint cannot be opened, as on a full disk; the old state stays in use
      */
     void restore(Path folder, BooleanSupplier mayWait) throws IOException;
+
+    /** Opens another state of this shard, with little memory and no metrics. Any thread may ask. */
+    StateMachine anotherIn(Path folder) throws IOException;
 
     /** A state that is not open can only be reopened or replaced. */
     boolean isOpen();

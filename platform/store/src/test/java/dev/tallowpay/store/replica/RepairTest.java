@@ -10,6 +10,7 @@ import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RepairTest {
     private static final int WRITES = 60;
+
+    /** So few that no log is cut. */
+    private static final int FEW_WRITES = 10;
 
     private final TestShard shard;
 
@@ -66,10 +70,10 @@ class RepairTest {
         TestReplica leader = shard.leader();
         List<TestReplica> followers = shard.others(leader);
         AtomicBoolean allFound = new AtomicBoolean();
-        // Each finds its damage by itself, and is given no sound state before the others have too.
+        // Each finds its damage by itself, and is given no sound state before the others have too, nor any by its log.
         shard.replicas()
                 .forEach(replica -> replica.beforeState = method -> {
-                    if (method.equals("checkpoint") && !allFound.get()) {
+                    if (method.equals("anotherIn") || (method.equals("checkpoint") && !allFound.get())) {
                         throw new IOException("not yet");
                     }
                 });
@@ -87,6 +91,49 @@ class RepairTest {
             StateFiles.verify(file(replica, ".journal"));
             StateFiles.verify(file(replica, ".sst"));
         }
+    }
+
+    @Test
+    void threeBadTablesAreBuiltAgainFromAWholeLog() throws IOException {
+        writeAndRestart();
+        List<Path> tables = new ArrayList<>();
+        for (TestReplica replica : shard.replicas()) {
+            tables.add(file(replica, ".sst"));
+        }
+        AtomicBoolean allFound = new AtomicBoolean();
+        shard.replicas()
+                .forEach(replica -> replica.beforeState = method -> {
+                    if ((method.equals("anotherIn") || method.equals("checkpoint")) && !allFound.get()) {
+                        throw new IOException("not yet");
+                    }
+                });
+        for (Path table : tables) {
+            Mishaps.flipABit(table, 0.2);
+        }
+        eventually().until(() -> damaged() == 3);
+        allFound.set(true);
+
+        assertRepairedWithEveryKey();
+    }
+
+    private void writeAndRestart() {
+        for (int i = 0; i < FEW_WRITES; i++) {
+            shard.ask(increment("k" + i));
+        }
+        eventually().until(this::allHaveApplied);
+        List.copyOf(shard.replicas()).forEach(TestReplica::stop);
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        shard.leader();
+    }
+
+    private void assertRepairedWithEveryKey() {
+        shard.leader();
+        eventually().until(() -> damaged() == 0);
+        for (int i = 0; i < FEW_WRITES; i++) {
+            assertThat(shard.ask(increment("k" + i)).getDecision().getReplayed())
+                    .isTrue();
+        }
+        assertThat(shard.count()).isEqualTo(FEW_WRITES);
     }
 
     @Test

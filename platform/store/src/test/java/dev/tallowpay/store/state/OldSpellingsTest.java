@@ -17,7 +17,7 @@ class OldSpellingsTest {
     @Test
     void aReplayedCommandOfRelease040MeansWhatItDidThere(@TempDir Path folder) throws IOException {
         try (Replica rebuilt = new Replica(folder, 0, 1)) {
-            rebuilt.state().beforeTerm(StateMachine.Vintage.AFTER_FORMAT_1);
+            rebuilt.state().beganInFormat1();
             rebuilt.beginTerm();
             while (OldSpellings.possibleIn(rebuilt.state().status())) {
                 rebuilt.state().maintain();

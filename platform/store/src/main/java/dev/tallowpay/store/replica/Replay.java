@@ -1,0 +1,116 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.raft.fence.Fence;
+import dev.tallowpay.raft.snapshot.SnapshotFetcher.Installer;
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.store.state.StateMachine;
+import dev.tallowpay.store.state.StorageException;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a snapshot from a log that still has its first entry, on a thread of its own. It is built beside the damaged
+ * state, which stays in use until the snapshot is whole. Call it from one thread.
+ */
+final class Replay implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Replay.class.getName());
+
+    /** A disk that stays full is better left to the state that is in use. */
+    private static final Duration ROOM_LIMIT = Duration.ofSeconds(30);
+
+    private static final Duration ROOM_POLL = Duration.ofMillis(20);
+    private static final Duration END_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Committed entries, for the replay's thread. */
+    interface Source {
+        /** Some of them; none if the first cannot be read. */
+        List<Entry> read(long from, long to) throws InterruptedException;
+    }
+
+    private final Path folder;
+    private final Applier applier;
+    private final Installer installer;
+    private @Nullable Thread thread;
+
+    Replay(Path folder, Applier applier, Installer installer) {
+        this.folder = folder;
+        this.applier = applier;
+        this.installer = installer;
+    }
+
+    boolean active() {
+        return thread != null && thread.isAlive();
+    }
+
+    void start(Source log, long through) {
+        thread = Thread.ofPlatform().name("replay").daemon().start(() -> run(log, through));
+    }
+
+    private void run(Source log, long through) {
+        LOG.log(Level.INFO, "No peer has given a sound state. Building one from the log, through entry {0}", through);
+        try {
+            try {
+                Path snapshot = folder.resolve("snapshot");
+                build(log, through, snapshot);
+                installer.install(snapshot, through);
+            } finally {
+                Folders.delete(folder);
+            }
+        } catch (IOException | StorageException e) {
+            LOG.log(Level.WARNING, "Gave up building a state from the log: {0}", e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void build(Source log, long through, Path snapshot) throws IOException, InterruptedException {
+        Folders.delete(folder);
+        StateMachine state = applier.anotherIn(folder.resolve("state"));
+        try {
+            while (state.appliedIndex() < through) {
+                List<Entry> entries = log.read(state.appliedIndex() + 1, through);
+                if (entries.isEmpty()) {
+                    throw new IOException("entry " + (state.appliedIndex() + 1) + " cannot be read");
+                }
+                for (Entry entry : entries) {
+                    awaitRoom(state);
+                    Batch batch = Fence.open(entry.getPayload());
+                    Entries.apply(state, applier.custody(), state.appliedIndex() + 1, entry, batch, false);
+                }
+            }
+            state.checkpoint(snapshot);
+        } finally {
+            state.abandon();
+        }
+        applier.custody().stamp(snapshot);
+        Folders.sync(snapshot);
+    }
+
+    private static void awaitRoom(StateMachine state) throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        while (!state.hasRoom() && !state.maintain()) {
+            if (System.nanoTime() - began > ROOM_LIMIT.toNanos()) {
+                throw new IOException("the disk takes no more");
+            }
+            Thread.sleep(ROOM_POLL);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (thread != null) {
+            thread.interrupt();
+            try {
+                thread.join(END_TIMEOUT);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -7,4 +7,5 @@
 **Cause.** A gateway without first attempts lets every urgent close through, whatever the others carry.
 
 **Still open; nothing was built.** That gateway earns no spare, and the busy one's is promised to its book. The 2% that fit beside it would close these keys in 100 s, which only breaks `refusal_final` instead.
-Keeping both takes a spare that gateways share for each flow, and their reports have only totals.
+Keeping both takes a spare that gateways share for each flow, and that the busy one gives up to the closes.
+The [account of light traffic](record-closes-starve-in-light-traffic.md) does not reach this rate, and leaves a gateway without first attempts as it was.

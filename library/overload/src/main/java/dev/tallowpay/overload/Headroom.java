@@ -142,10 +142,9 @@ public final class Headroom {
     }
 
     private void report() {
+        List<Tally> tallies = lanes.stream().map(Lane::takeTally).toList();
         if (servers > 1) {
-            toOthers.accept(new Report(
-                    lanes.stream().map(Lane::takeTally).toList(),
-                    tiers.stream().map(Tier::view).toList()));
+            toOthers.accept(new Report(tallies, tiers.stream().map(Tier::view).toList()));
         }
     }
 
@@ -209,8 +208,9 @@ public final class Headroom {
                 unreportedSent++;
                 countSentWithIt();
             } else {
+                boolean takesRoom = bound() && hasRoom(true);
                 correct(1);
-                if (bound()) {
+                if (takesRoom) {
                     report();
                 }
             }

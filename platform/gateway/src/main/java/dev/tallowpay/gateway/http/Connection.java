@@ -1,7 +1,6 @@
 package dev.tallowpay.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -41,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long readAt;
     private boolean abandoning;
     private boolean leaving;
+    private boolean lingering;
 
     private int inProgress;
     private long activeIn;
@@ -73,6 +73,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
+        if (lingering) {
+            input.release();
+            return;
+        }
         if (!reading) {
             reading = true;
             all.horizon().socketRead();
@@ -211,7 +215,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** A closed connection has nothing unacknowledged either, and proves nothing. */
     void reportAlive(long at) {
-        if (channel.isActive()) {
+        if (channel.isActive() && !lingering) {
             all.handler().linkAlive(at);
         }
     }
@@ -321,9 +325,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** {@code from} is the session's place in the pipeline. */
-    void closeWhenWritten(ChannelHandlerContext from) {
-        from.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> from.close());
+    /** Nothing more is read, or may be written. */
+    void closeWhenDelivered() {
+        if (!lingering) {
+            lingering = true;
+            setReading(true);
+            new Linger(this, (EpollSocketChannel) channel).begin();
+        }
+    }
+
+    boolean lingering() {
+        return lingering;
     }
 
     /** Closes the socket without waiting for any handler's goodbye. */

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.CombinedChannelDuplexHandler;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -23,7 +22,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Http1Session extends SimpleChannelInboundHandler<HttpObject> implements Session {
     /** HTTP/1.1 has no way to ask where the old input ends, so it is given this long to come. */
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Closing with unread input resets the connection, which could destroy our last answer. */
-    private static final Duration LINGER = Duration.ofSeconds(1);
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -210,7 +205,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
             sawLastRequest = true;
             sentLastAnswer = true;
             response.headers().add("Connection", HttpHeaderValues.CLOSE);
-            written.addListener(_ -> linger());
+            written.addListener(_ -> connection.closeWhenDelivered());
         } else if (!keptAliveByDefault) {
             response.headers().add("Connection", HttpHeaderValues.KEEP_ALIVE);
         }
@@ -231,19 +226,6 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         if (!waiting.isEmpty()) {
             waiting.element().request().notReadyBefore(moment);
         }
-    }
-
-    private void linger() {
-        if (inputEnded() || !context().channel().isActive()) {
-            context().close();
-        } else {
-            ((DuplexChannel) context().channel()).shutdownOutput();
-            connection.after(LINGER, connection::abort);
-        }
-    }
-
-    private boolean inputEnded() {
-        return ((DuplexChannel) context().channel()).isInputShutdown();
     }
 
     private void release(Received received) {
@@ -286,8 +268,8 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
     @Override
     public void closeWhenAnswered() {
         closeAnnounced = true;
-        if (connection.inProgress() == 0 && (!sentLastAnswer || inputEnded())) {
-            connection.closeWhenWritten(context());
+        if (connection.inProgress() == 0) {
+            connection.closeWhenDelivered();
         }
     }
 

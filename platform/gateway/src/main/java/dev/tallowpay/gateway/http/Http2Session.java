@@ -289,12 +289,14 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     public void beforeFlush() {
         output().write();
         if (closing && requests().none()) {
-            connection.closeWhenWritten(context());
+            connection.closeWhenDelivered();
         }
     }
 
     private void ping(long data) {
-        Frames.ping(output().frames(), false, data);
+        if (!connection.lingering()) {
+            Frames.ping(output().frames(), false, data);
+        }
     }
 
     private Http2Output output() {

@@ -374,7 +374,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
 - [The outside audit on the fixes](audit-of-the-fixes.md)
 - [A request without prices was refused after a second](late-refusal-for-prices.md)
-- [Window updates were ignored after oversized headers](edge-window-ignored-after-large-headers.md)
+- [Window updates were ignored after oversized headers](edge-large-headers-strand-other-answers.md)
+- [A stopping gateway lost the answers of callers on slow links](edge-stopping-gateway-resets-slow-http2.md)
 - [nginx drew a dead machine again and again](clients-nginx-redraws-dead-machine.md)
 - [A caller's failing body handler made a healthy peer stalled](clients-own-handler-blamed-on-peer.md)
 - [A refusal in Spring's problem details was cached](clients-problem-details-refusal-cached.md)

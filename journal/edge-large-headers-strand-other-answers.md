@@ -1,6 +1,6 @@
 # Window updates were ignored after oversized headers
 
-**Found by** an independent tester, as a lead.
+**Found by** independent testers.
 
 **How it showed.** After a header block of over 32 KiB, an answer that did not fit the caller's HTTP/2 window never came, even for a checkout that was paid.
 
@@ -8,6 +8,6 @@
 
 **Fix.** It now drops only `HEADERS`, `CONTINUATION` and `DATA`, frame by frame, and heeds the rest.
 
-**Test.** `Http2RulesTest.windowsStillWidenAfterAHeaderBlockTooLargeToDecode`, which timed out before.
+**Test.** `Http2RulesTest.windowsStillWidenAfterAHeaderBlockTooLargeToDecode`, which timed out before. [The tester's script](../harness/finds/edge-large-headers-strand-other-answers/run) now holds.
 
 **Cost.** None.

@@ -123,8 +123,9 @@ final class RowTraffic {
     }
 
     /** Gives what has come since the last report. */
-    Report report(boolean watching, long silenceNanos, boolean handover, long now) {
-        var report = new Report(unreported, demand, watching ? perSecond(now) / servers() : 0, silenceNanos, handover);
+    Report report(boolean watching, long silenceNanos, boolean handover, long copiesNanos, long now) {
+        var report = new Report(
+                unreported, demand, watching ? perSecond(now) / servers() : 0, silenceNanos, handover, copiesNanos);
         unreported = 0;
         unreportedLive = 0;
         reportedAt = now;

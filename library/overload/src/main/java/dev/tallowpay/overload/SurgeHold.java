@@ -59,8 +59,10 @@ public final class SurgeHold {
      * @param usual its even part of the usual total; 0 if its own traffic is little or unsteady
      * @param silenceNanos the length of a silence that has just ended there; usually 0
      * @param handover whether that silence, or else the one that is about to begin, is a handover
+     * @param copiesNanos for how much longer it expects late copies; usually 0
      */
-    public record Report(int arrivals, double demand, double usual, long silenceNanos, boolean handover) {}
+    public record Report(
+            int arrivals, double demand, double usual, long silenceNanos, boolean handover, long copiesNanos) {}
 
     private final Clock clock;
     private final int servers;
@@ -119,7 +121,7 @@ public final class SurgeHold {
         long silence = watch.arrived(arrivedAt, now);
         if (silence > 0 && silence <= LONGEST_SILENCE_NANOS) {
             row.rejoin(hold(silence, handover, now).perSecond, now);
-            toOthers.accept(row.report(true, silence, handover, now));
+            toOthers.accept(row.report(true, silence, handover, copiesNanos(), now));
             allowance.lend(now);
             if (silence > SilenceWatch.PAUSE_NANOS) {
                 cautiousUntil = now + Math.max(Allowance.STRAGGLING_NANOS, cautiousUntil - now);
@@ -192,7 +194,7 @@ public final class SurgeHold {
         long now = clock.nanos();
         row.review(watch.watching() && watch.silent(now), now);
         if (row.hasNews()) {
-            toOthers.accept(row.report(watch.watching(), 0, leaving, now));
+            toOthers.accept(row.report(watch.watching(), 0, leaving, copiesNanos(), now));
         }
         // A gap that this server has too is judged when it ends.
         if (row.anotherJustFellSilent(now) && watch.unbrokenFor(2 * SilenceWatch.PAUSE_NANOS, now)) {
@@ -204,7 +206,7 @@ public final class SurgeHold {
     /** Tells the others that this server is closing its port, and sends its callers to them. */
     public void leave() {
         leaving = true;
-        toOthers.accept(row.report(watch.watching(), 0, true, clock.nanos()));
+        toOthers.accept(row.report(watch.watching(), 0, true, copiesNanos(), clock.nanos()));
     }
 
     /** See {@link RowTraffic#anotherJustLeft}. */
@@ -216,6 +218,11 @@ public final class SurgeHold {
         long now = clock.nanos();
         if (report.silenceNanos > 0 && row.perSecond(now) > 0) {
             hold(report.silenceNanos, report.handover, now);
+        }
+        // A new process has missed the news of that silence. Only it takes this over, or servers would prolong each
+        // other's.
+        if (watch.resumed() && report.copiesNanos > Math.max(0, copiesUntil - now)) {
+            copiesUntil = now + report.copiesNanos;
         }
         row.heard(server, report, now);
         divide(now);
@@ -285,6 +292,10 @@ public final class SurgeHold {
     /** A hold after a handover has nothing to catch while requests are marked. The pacer then keeps the bound. */
     private boolean binding(long now) {
         return holding(now) && (expectsCopies(now) || unmarkedShare > HARMLESS_UNMARKED);
+    }
+
+    private long copiesNanos() {
+        return shortfall == null ? 0 : Math.max(0, copiesUntil - clock.nanos());
     }
 
     private boolean expectsCopies(long now) {

@@ -11,7 +11,7 @@ import java.time.Duration;
 /** Keeps a gateway's {@link SurgeHold} in step with the rest of its row, and across a restart. */
 final class RowHold {
     private static final Duration SAVE_PERIOD = Duration.ofSeconds(1);
-    private static final int REPORT_BYTES = Integer.BYTES + 2 * Double.BYTES + Long.BYTES + 1;
+    private static final int REPORT_BYTES = Integer.BYTES + 2 * Double.BYTES + 2 * Long.BYTES + 1;
 
     private RowHold() {}
 
@@ -38,16 +38,18 @@ final class RowHold {
                 .putDouble(report.demand())
                 .putDouble(report.usual())
                 .putLong(report.silenceNanos())
-                .put((byte) (report.handover() ? 1 : 0));
+                .put((byte) (report.handover() ? 1 : 0))
+                .putLong(report.copiesNanos());
     }
 
-    /** The reports of 0.4.0, met in a rolling upgrade, lack the last byte. */
+    /** The reports of 0.4.0, met in a rolling upgrade, lack the last two fields. */
     private static Report read(ByteBuffer figures) {
         return new Report(
                 figures.getInt(),
                 figures.getDouble(),
                 figures.getDouble(),
                 figures.getLong(),
-                figures.hasRemaining() && figures.get() != 0);
+                figures.hasRemaining() && figures.get() != 0,
+                figures.hasRemaining() ? figures.getLong() : 0);
     }
 }

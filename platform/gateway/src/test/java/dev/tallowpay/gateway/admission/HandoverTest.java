@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways behind a balancer, which sends each request to one that listens. */
 class HandoverTest {
@@ -49,6 +51,24 @@ class HandoverTest {
         send(MARKED, 0, 10);
         send(MARKED, 14, 20);
         restart(0, 15, 17);
+        send(MARKED, 15, 17);
+        bench.runUntil(20 * SECOND);
+
+        assertThat(forwarded(15, 17)).isLessThan((int) (2 * 1.2 * PER_SECOND));
+    }
+
+    /** Nobody served meanwhile, so a balancer may have kept requests waiting. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 1000})
+    void lateCopiesAreHeldAfterAllGatewaysWereAway(int secondOneLaterMillis) {
+        send(MARKED, 0, 10);
+        bench.at(10 * SECOND, () -> List.of(0, 1).forEach(bench::stop));
+        bench.at(14 * SECOND - SECOND / 2, () -> bench.start(0));
+        bench.at(14 * SECOND, () -> stopped = 1);
+        long secondOneBack = 14 * SECOND + secondOneLaterMillis * SECOND / 1000 + 1;
+        bench.at(secondOneBack - SECOND / 2, () -> bench.start(1));
+        bench.at(secondOneBack, () -> stopped = -1);
+        send(MARKED, 14, 20);
         send(MARKED, 15, 17);
         bench.runUntil(20 * SECOND);
 

@@ -382,3 +382,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refusal in a Spring converter became 400](clients-spring-converter-refusal-is-400.md)
 - [A guarded channel's refusals overflowed the caller's stack](clients-grpc-refusal-overflows-stack.md)
 - [Some of nginx's own errors were still HTML](clients-nginx-own-html-errors.md)
+- [A restart of all gateways was taken for a handover](edge-restart-of-all-taken-for-handover.md)

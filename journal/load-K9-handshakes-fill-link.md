@@ -6,7 +6,7 @@
 
 **Cause.** A call that times out dials four or five times, which takes far more packets than a served call. So a link that has filled stays full.
 
-**Still open.** [An attempt](#an-attempt-at-a-budget-for-dials) failed, and found a second cause.
+**Still open.** [An attempt](#an-attempt-at-a-budget-for-dials) failed, and found a second cause. So did [another](#an-attempt-to-return-without-dialing).
 
 **Test.** [The script](../harness/finds/load-K9-handshakes-fill-link/run) plays it on one machine: 9,000 devices, 1,500 checkouts a second, and a link that
 carries a third more packets than they need. The link drops what is over and has no queue. The gateways are frozen for 4 s; the first runs froze the ledger,
@@ -50,5 +50,16 @@ matters here. The client takes a new connection after a timeout, and a device ke
 
 **A lead.** One run began to fail before the link was narrowed, with 4,800 dials a second, probably for want of CPU. It recovered 14 s after the thaw. So a short CPU can start the same storm.
 
-**What is left to try:** a client with its own HTTP/2, which asks for room on the connection that it has; a gateway that paces all that it writes on waking, against the promise of quick refusals; and
-a link with a queue, as most have.
+## An attempt to return without dialing
+
+Nothing of it was kept. The drill's devices stood in for a client with its own HTTP/2. They made no survey, stayed with their gateway after a timeout, and asked for room on the connection that they had. The woken gateway sent no PING for
+under 2 KiB of input, and no reset for a lone request, so that the callers' own timeouts spread the packets. Each row is one whole run of the script, on 5 cores of a busy machine.
+
+| A question without a reply | Good answers a second, 4 s and 18 s after the thaw | Dials in the run | Recovery |
+|---|---|--:|---|
+| Is put again to another gateway, on a new connection | 1,019, 571 | 59,000 | Never: 127 a second after a minute |
+| Is put again on the same connection | 1,282, 1,311 | 5,300 | 35 s, with a refusal p99 of 2 s |
+
+So one dial for each lost question is enough to keep the link full. Without it the collapse is gone, but the promise of 15 s is still missed, and a device can no longer leave a dead gateway. And `java.net.http` cannot do either row.
+
+**What is left to try:** a client with its own HTTP/2 that tells a lossy link from a silent gateway by TCP's acknowledgements, and dials only for the second; and a link with a queue, as most have.

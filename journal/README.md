@@ -365,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [What the fixes cost at the peak](cost-of-the-fixes.md)
 - [The audit and the checker had been eased](checkers-made-strict.md)
 - [Tests that had been eased](tests-made-strict.md)
+- [`NetworkFaultsTest` failed by chance](network-faults-test-fails-by-chance.md)
 - [A mistyped row in a pipelined upload got the good rows refused](api-pipelined-bad-row-refuses-the-rest.md)
 - [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
 - [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)

@@ -17,7 +17,7 @@
 | The adapters' tests | 32 calls show a stall, where 8 did. | Gone by design, for the same reason. The tests have the number, and not the constant. |
 | `TallowpayClientTest` | Fewer than two greetings, where it was exactly one. | Exactly one again, for an attempt that is old enough to ask for room. `IntentionTest` has the young one. |
 | `demo.yaml` | Its shoppers wait 21 s. | Kept, as the client's default. `ledger-stall` is the same drill with the old 2 s and three more thresholds. |
-| `NetworkFaultsTest`, the examples | They failed now and then. | Unchanged, and the cause is not known. The examples fail beside other load, which is [K20](load-K20-adapters-refuse-after-pauses.md); CI runs them alone. |
+| `NetworkFaultsTest`, the examples | They failed now and then. | Unchanged. The test had [three causes](network-faults-test-fails-by-chance.md). The examples fail beside other load, which is [K20](load-K20-adapters-refuse-after-pauses.md); CI runs them alone. |
 | The inferred shares | Pass on three picked seeds of twenty. | A [bug](inferred-shares.md), with an expected failure over all twenty. |
 
 An independent check found the shared clock. It also holds that the rows which say "gone by design" or "kept" are not as strict as the old tests, which is true: they test the rule that took the old one's place.

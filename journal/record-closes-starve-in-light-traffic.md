@@ -32,4 +32,5 @@ in two runs of four one key was left over. `--more` has 300.
 | No slack for calls on their way | 1,205 calls for 1,004 on real processes. The slack is now the chance in 40 ms of traffic, which is nothing under 13 a second. |
 | Counts kept by a lone gateway until it had somebody to tell | The first to join would have been sent all of them, and counted them one by one. Found by reading; `HeadroomTest` has the case. |
 | A report for each retry while the account binds | A flood of closes at an idle gateway would have become a flood of reports. Now only a call that takes room is told at once. |
+| Counting every call again that a fault held up | On a busy machine, advanced closes met a hiccup and were counted twice, so 19 and 22 of 190 stayed open in two runs of twelve. Now only first attempts are, and ten runs of ten held under the same load. |
 | An account that binds only after an advance | `edge-advances-add-up --closes` had 1.202, from the closes' overdraft on top of the edits' book. It now has 1.18. |

@@ -306,7 +306,9 @@ final class FlowAdmission implements Backlog.Outlet {
 
         private void landed(long at) {
             traffic.pacer().landed(readyAt, sentAt, at);
-            if (at - sentAt > HELD_UP_NANOS && closedAt - sentAt > 0) {
+            // Any other call has taken its room already.
+            boolean earned = origin == Origin.ARRIVAL && job.visit() == Visit.FIRST;
+            if (earned && at - sentAt > HELD_UP_NANOS && closedAt - sentAt > 0) {
                 lane.landedLate();
             }
         }

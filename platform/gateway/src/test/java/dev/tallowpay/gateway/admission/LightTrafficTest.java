@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
 import dev.tallowpay.rpc.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +86,26 @@ class LightTrafficTest {
 
         assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
         assertThat(servedAt).hasSize(200);
+    }
+
+    @Test
+    void closesThatMeetAHiccupTakeTheirRoomOnlyOnce() {
+        var shop = new Cluster(1, 10);
+        Service sound = shop.bench.pricing;
+        var calls = new AtomicInteger();
+        Service shaky = (call, done) -> {
+            if (calls.incrementAndGet() % 50 == 0) {
+                done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+            } else {
+                sound.call(call, reply -> shop.bench.after(Duration.ofMillis(110), () -> done.accept(reply)));
+            }
+        };
+        shop.bench.at(STALL_ENDS, () -> shop.bench.pricing = shaky);
+        shop.bench.at(STALL_ENDS + 2 * SECOND, () -> shop.bench.pricing = sound);
+        shop.batch(190, STALL_S + 2, key -> shop.close(key, true));
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(servedAt).hasSize(190).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
     }
 
     @Test

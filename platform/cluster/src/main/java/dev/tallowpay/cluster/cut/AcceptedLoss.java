@@ -90,13 +90,16 @@ public final class AcceptedLoss {
         Books last = null;
         for (int reading = 0; reading < READINGS; reading++) {
             LockSupport.parkNanos(REST.toNanos());
-            Books books = agree(new Groups(cluster)) ? Books.of(cluster) : null;
+            Groups groups = new Groups(cluster);
+            boolean whole = agree(groups) && new StrandedSlots(groups, Placement.of(cluster.slotTable())).reopen();
+            Books books = whole ? Books.of(cluster) : null;
             if (books != null && last != null && books.difference().equals(last.difference())) {
                 return books;
             }
             last = books;
         }
-        throw new IOException("the groups have not settled with each other, for which they need a ledger");
+        throw new IOException(
+                "the groups have not settled with each other or ended a move, for which they need a ledger");
     }
 
     private static boolean agree(Groups groups) throws IOException {
@@ -105,7 +108,7 @@ public final class AcceptedLoss {
             if (groups.says(group, LOST)) {
                 throw new IOException("store group " + group + " has lost history");
             }
-            heard &= !groups.says(group, "history_lost_by");
+            heard &= !groups.says(group, "history_lost_by") && !groups.says(group, "awaits_comparison");
         }
         return heard;
     }

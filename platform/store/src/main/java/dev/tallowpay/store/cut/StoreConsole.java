@@ -16,6 +16,8 @@ import dev.tallowpay.rpc.Trace;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.ShipAgain;
+import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Tail;
 import dev.tallowpay.store.api.Transaction;
@@ -83,6 +85,14 @@ public final class StoreConsole implements Console {
             case "give" ->
                 ask(StoreRequest.newBuilder()
                         .setGive(Trusted.parse(Move.parser(), HexFormat.of().parseHex(words.get(1)))));
+            case "ship-again" ->
+                ask(StoreRequest.newBuilder()
+                        .setShipAgain(
+                                Trusted.parse(ShipAgain.parser(), HexFormat.of().parseHex(words.get(1)))));
+            case "unload" ->
+                ask(StoreRequest.newBuilder()
+                        .setShipment(
+                                Trusted.parse(Shipment.parser(), HexFormat.of().parseHex(words.get(1)))));
             default -> offTheLoop(() -> onDisk(words.getFirst(), words.get(1), words.subList(2, words.size())));
         };
     }

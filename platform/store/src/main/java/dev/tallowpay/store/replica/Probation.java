@@ -158,7 +158,7 @@ final class Probation implements Service {
                     done.accept(NOT_YET);
                 }
             }
-            case GIVE, ADVANCE, SHIPMENT -> done.accept(NOT_YET);
+            case GIVE, ADVANCE, SHIPMENT, SHIP_AGAIN -> done.accept(NOT_YET);
         }
     }
 

@@ -3,9 +3,11 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.Giving;
 import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.ShipAgain;
 import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.Slots;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +21,20 @@ final class Departures {
 
     private final Holdings holdings;
     private final Links links;
-    private final Supplier<Export> exports;
+    private final Function<Supplier<Slots>, Cargo> cargoOf;
 
     private @Nullable Export export;
+    private @Nullable OldCopy oldCopy;
     private long exportTerm;
     private long advancedMillis;
 
     /** Of all copies, since each step in which the target discards an old one is the opening of another. */
     private long receipts;
 
-    Departures(Holdings holdings, Links links, Supplier<Export> exports) {
+    Departures(Holdings holdings, Links links, Function<Supplier<Slots>, Cargo> cargoOf) {
         this.holdings = holdings;
         this.links = links;
-        this.exports = exports;
+        this.cargoOf = cargoOf;
     }
 
     void beginEntry() {
@@ -43,9 +46,7 @@ final class Departures {
     Giving give(Move move) {
         Slots slots = Slots.parse(move.getSlots());
         if (!slots.isEmpty() && holdings.leaving().isEmpty()) {
-            InvalidRequest.unless(
-                    move.getTarget() > holdings.number() && move.getTarget() < Placement.SLOTS,
-                    "slots move only to a shard with a higher number");
+            checkTarget(move);
             dropExport();
             holdings.beginMove(move.getTarget(), slots);
         }
@@ -92,17 +93,50 @@ final class Departures {
             return Shipment.getDefaultInstance();
         }
         if (export == null) {
-            export = exports.get();
+            dropExport();
+            export = new Export(holdings, cargoOf.apply(holdings::leaving));
             exportTerm = links.term();
         }
         return export.underWay();
+    }
+
+    /** Changes nothing here. The answer is empty if the copy has been broken off, as by a move or an election. */
+    Shipment shipAgain(ShipAgain request) {
+        if (!holdings.leaving().isEmpty()) {
+            return Shipment.getDefaultInstance();
+        }
+        if (request.hasMove()) {
+            Move move = request.getMove();
+            checkTarget(move);
+            Slots gone = Slots.of(Slots.parse(move.getSlots()).stream()
+                    .filter(slot -> holdings.placement().shardOfSlot(slot) > holdings.number()));
+            dropExport();
+            oldCopy = new OldCopy(holdings, move.getTarget(), gone, cargoOf.apply(() -> gone));
+        } else if (oldCopy == null || !oldCopy.shipNext(request.getReceipt())) {
+            return Shipment.getDefaultInstance();
+        }
+        Shipment next = oldCopy.underWay();
+        if (next.getCaughtUp()) {
+            dropExport();
+        }
+        return next;
     }
 
     boolean waitsForARelay(long nowMillis) {
         return !holdings.leaving().isEmpty() && Math.abs(nowMillis - advancedMillis) >= LEASE_MILLIS;
     }
 
+    private void checkTarget(Move move) {
+        InvalidRequest.unless(
+                move.getTarget() > holdings.number() && move.getTarget() < Placement.SLOTS,
+                "slots move only to a shard with a higher number");
+    }
+
     private void dropExport() {
+        if (oldCopy != null) {
+            oldCopy.close();
+            oldCopy = null;
+        }
         if (export != null) {
             export.close();
             export = null;

@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.Slots;
 import java.security.SecureRandom;
 
 /**
@@ -12,30 +13,41 @@ final class Export implements AutoCloseable {
     private static final SecureRandom IDS = new SecureRandom();
 
     private final Holdings holdings;
-    private final Owners owners;
-    private final TableExport table;
-    private final ShelfExport shelf;
-    private final JournalExport journal;
+    private final Cargo cargo;
 
     /** It is given out again until its receipt comes. */
     private Shipment underWay;
 
-    Export(Holdings holdings, Storage storage, Owners owners, PublishedChanges published) {
+    Export(Holdings holdings, Cargo cargo) {
         this.holdings = holdings;
-        this.owners = owners;
-        table = new TableExport(storage.table(), holdings);
-        shelf = new ShelfExport(owners, published, holdings);
-        journal = new JournalExport(storage.archive().journal(), storage.origins(), holdings);
-        underWay = Shipment.newBuilder()
+        this.cargo = cargo;
+        underWay = opening(holdings, holdings.target(), holdings.leaving(), cargo);
+    }
+
+    static Shipment opening(Holdings holdings, int target, Slots slots, Cargo cargo) {
+        return Shipment.newBuilder()
                 .setSource(holdings.number())
-                .setTarget(holdings.target())
+                .setTarget(target)
                 .setCopy(IDS.nextLong() | 1)
                 .setAttempt(holdings.attempt())
                 .setOpening(Shipment.Opening.newBuilder()
-                        .setSlots(holdings.leaving().toBytes())
+                        .setSlots(slots.toBytes())
                         .setPlacement(holdings.describe().getPlacement())
-                        .setAccountsInHeads(storage.origins().accountsInHeads()))
+                        .setAccountsInHeads(cargo.accountsInHeads()))
                 .build();
+    }
+
+    static Shipment.Builder following(Shipment last, ShipmentReceipt receipt) {
+        return Shipment.newBuilder()
+                .setSource(last.getSource())
+                .setTarget(last.getTarget())
+                .setCopy(last.getCopy())
+                .setAttempt(last.hasOpening() ? receipt.getAttempt() : last.getAttempt())
+                .setSequence(last.getSequence() + 1);
+    }
+
+    static boolean answers(ShipmentReceipt receipt, Shipment shipment) {
+        return receipt.getCopy() == shipment.getCopy() && receipt.getSequence() == shipment.getSequence();
     }
 
     Shipment underWay() {
@@ -43,36 +55,24 @@ final class Export implements AutoCloseable {
     }
 
     boolean awaits(ShipmentReceipt receipt) {
-        return receipt.getCopy() == underWay.getCopy() && receipt.getSequence() == underWay.getSequence();
+        return answers(receipt, underWay);
     }
 
-    /** Whether more has changed than it can keep track of, as when the target has been away. */
     boolean isOverrun() {
-        return table.isOverrun() || shelf.isOverrun();
+        return cargo.isOverrun();
     }
 
     long uncopiedBytes() {
-        return journal.unreadBytes();
+        return cargo.uncopiedBytes();
     }
 
     /** Takes the receipt that it {@link #awaits}. Returns false if this copy cannot go on. */
     boolean shipNext(ShipmentReceipt receipt) {
-        long attempt = underWay.hasOpening() ? receipt.getAttempt() : underWay.getAttempt();
-        if (!receipt.getTaken() || attempt != holdings.attempt() || isOverrun()) {
+        Shipment.Builder next = following(underWay, receipt);
+        if (!receipt.getTaken() || next.getAttempt() != holdings.attempt() || isOverrun()) {
             return false;
         }
-        Shipment.Builder next = Shipment.newBuilder()
-                .setSource(underWay.getSource())
-                .setTarget(underWay.getTarget())
-                .setCopy(underWay.getCopy())
-                .setAttempt(attempt)
-                .setSequence(underWay.getSequence() + 1);
-        owners.save();
-        boolean whole = table.fill(next);
-        whole &= shelf.fill(next);
-        // Facts build on the accounts that format 1 left in heads.
-        whole &= table.isScanned() && journal.fill(next);
-        if (whole) {
+        if (cargo.fill(next)) {
             next.setGranted(holdings.frozen().toBytes())
                     .setCaughtUp(holdings.frozen().isEmpty());
         }
@@ -82,6 +82,6 @@ final class Export implements AutoCloseable {
 
     @Override
     public void close() {
-        table.close();
+        cargo.close();
     }
 }

@@ -70,6 +70,10 @@ final class Holdings {
         return placement;
     }
 
+    Slots foundedWith() {
+        return founding.slotsOf(number);
+    }
+
     /** Empty while every slot is where it began. */
     ByteString news() {
         return placement.equals(founding) ? ByteString.EMPTY : describe().getPlacement();

@@ -62,11 +62,24 @@ final class Imports {
             unloading.expectAccountsInHeads();
         }
         Slots used = Slots.parse(copy.getSequence() > 0 ? copy.getAwaited() : copy.getSoiled());
+        breakOffCopiesOf(notYetHere(used));
         copy.setAttempt(Math.max(copy.getAttempt(), shipment.getAttempt()) + 1)
                 .setCopy(shipment.getCopy())
                 .setSequence(0)
                 .setAwaited(notYetHere(Slots.parse(opening.getSlots())).toBytes())
                 .setSoiled(unloading.discard(notYetHere(used)).toBytes());
+    }
+
+    /** Several sources may have an {@link OldCopy} of one slot, and none may go on from what is being discarded. */
+    private void breakOffCopiesOf(Slots discarded) {
+        for (int source = 0; source < holdings.number() && !discarded.isEmpty(); source++) {
+            ImportRecord other = latestFrom(source, table);
+            if (!Slots.parse(other.getAwaited()).within(discarded).isEmpty()) {
+                table.put(
+                        StorageKeys.importFrom(source),
+                        other.toBuilder().clearCopy().build().toByteArray());
+            }
+        }
     }
 
     private void unload(Shipment shipment, ImportRecord.Builder copy, long nowMillis) {

@@ -2,6 +2,8 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.Slots;
+import java.util.function.Supplier;
 
 /** Copies the leaving slots' facts, by reading the journal from its start to its moving end. */
 final class JournalExport {
@@ -16,16 +18,16 @@ final class JournalExport {
 
     private final Journal journal;
     private final Origins origins;
-    private final Holdings holdings;
+    private final Supplier<Slots> leaving;
     private final Packer packer = new Packer();
     private long position;
     private long lastLength;
     private int shippedBytes;
 
-    JournalExport(Journal journal, Origins origins, Holdings holdings) {
+    JournalExport(Journal journal, Origins origins, Supplier<Slots> leaving) {
         this.journal = journal;
         this.origins = origins;
-        this.holdings = holdings;
+        this.leaving = leaving;
         lastLength = journal.length();
     }
 
@@ -48,7 +50,7 @@ final class JournalExport {
     private void add(Shipment.Builder shipment, Fact fact, long at) {
         for (Fact side : fact.sides()) {
             byte[] key = StorageKeys.owner(side.subject());
-            if (holdings.leaving().contains(StorageKeys.slot(key)) && origins.counts(key, at)) {
+            if (leaving.get().contains(StorageKeys.slot(key)) && origins.counts(key, at)) {
                 side.pack(packer.clear(), at);
                 shipment.addFacts(ByteString.copyFrom(packer.array(), 0, packer.size()));
                 shippedBytes += packer.size();

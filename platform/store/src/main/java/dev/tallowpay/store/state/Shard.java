@@ -70,7 +70,7 @@ final class Shard {
         this.inbox = new Inbox(holdings, checks, mutations, links, outbox);
         this.transactions = new Transactions(holdings, owners, keys, spellings, mutations, outbox, links);
         this.payments = new Payments(holdings, accounts, keys, paid, outbox, transactions);
-        this.departures = new Departures(holdings, links, () -> new Export(holdings, storage, owners, published));
+        this.departures = new Departures(holdings, links, slots -> new Cargo(slots, storage, owners, published));
         this.imports = new Imports(holdings, table, new Unloading(storage, accounts, paid, keys, owners));
     }
 
@@ -228,6 +228,7 @@ final class Shard {
                 case PULL ->
                     response.setPulled(outbox.pull(request.getPull(), nowMillis).toBuilder()
                             .setMoveWaits(departures.waitsForARelay(nowMillis)));
+                case SHIP_AGAIN -> response.setShipment(departures.shipAgain(request.getShipAgain()));
                 default -> throw new InvalidRequest("not a read");
             }
         } catch (InvalidRequest e) {

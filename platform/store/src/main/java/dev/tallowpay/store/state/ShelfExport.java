@@ -6,23 +6,25 @@ import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Row;
 import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.Tail;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Copies the prices of the merchants that are leaving: one scan of the shelf, and the changes that are published meanwhile. */
 final class ShelfExport {
     private final Owners owners;
     private final PublishedChanges published;
-    private final Holdings holdings;
+    private final Supplier<Slots> leaving;
     private String scannedThrough = "";
     private boolean scanned;
     private long position;
 
-    ShelfExport(Owners owners, PublishedChanges published, Holdings holdings) {
+    ShelfExport(Owners owners, PublishedChanges published, Supplier<Slots> leaving) {
         this.owners = owners;
         this.published = published;
-        this.holdings = holdings;
+        this.leaving = leaving;
         position = published.position();
     }
 
@@ -53,7 +55,7 @@ final class ShelfExport {
     }
 
     private void add(Shipment.Builder shipment, Row row) {
-        if (holdings.leaving().contains(Shelves.slotOfRow(row.getName()))) {
+        if (leaving.get().contains(Shelves.slotOfRow(row.getName()))) {
             shipment.addPrices(row);
         }
     }

@@ -2,11 +2,13 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.Slots;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the leaving slots' part of the table: one scan, and again whatever is written once the scan has begun. */
@@ -20,16 +22,16 @@ final class TableExport implements AutoCloseable {
     private static final int MOST_CHANGED_KEYS = 200_000;
 
     private final Table table;
-    private final Holdings holdings;
+    private final Supplier<Slots> leaving;
     private final Queue<byte[]> unscanned = new ArrayDeque<>();
     private final Set<ByteString> changed = new LinkedHashSet<>();
     private byte[] scanFrom = Fields.NONE;
     private int bytes;
 
-    TableExport(Table table, Holdings holdings) {
+    TableExport(Table table, Supplier<Slots> leaving) {
         this.table = table;
-        this.holdings = holdings;
-        holdings.leaving().stream().forEach(slot -> unscanned.addAll(StorageKeys.bucketsOf(slot)));
+        this.leaving = leaving;
+        leaving.get().stream().forEach(slot -> unscanned.addAll(StorageKeys.bucketsOf(slot)));
         table.watch(key -> {
             if (isLeaving(key)) {
                 changed.add(ByteString.copyFrom(key));
@@ -80,6 +82,6 @@ final class TableExport implements AutoCloseable {
     }
 
     private boolean isLeaving(byte[] key) {
-        return holdings.leaving().contains(StorageKeys.slot(key)) && !StorageKeys.isOfAShelf(key);
+        return leaving.get().contains(StorageKeys.slot(key)) && !StorageKeys.isOfAShelf(key);
     }
 }

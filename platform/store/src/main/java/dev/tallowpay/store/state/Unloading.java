@@ -111,7 +111,7 @@ final class Unloading {
         }
     }
 
-    private static Fact parse(ByteString packed) {
+    static Fact parse(ByteString packed) {
         try {
             Fact fact = Fact.unpack(new Unpacker(packed.toByteArray()), 0);
             InvalidRequest.unless(fact.sides().size() == 1, "a fact is about two accounts");

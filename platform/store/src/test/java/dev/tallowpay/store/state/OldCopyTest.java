@@ -1,0 +1,121 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.once;
+import static dev.tallowpay.store.state.Build.transfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.ShipAgain;
+import dev.tallowpay.store.api.Shipment;
+import dev.tallowpay.store.api.ShipmentReceipt;
+import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.StoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shard 2 has lost three slots. One came by way of shard 1, and two came straight from shard 0, of which one was empty. */
+class OldCopyTest {
+    private static final String ROUNDABOUT = "shopper:roundabout";
+    private static final String DIRECT = "shopper:direct";
+    private static final String UNUSED = "shopper:unused";
+
+    private final Replica founder;
+    private final Replica middle;
+    private final Replica target;
+
+    OldCopyTest(@TempDir Path dir) throws IOException {
+        founder = new Replica(dir.resolve("0"), 0, 1);
+        middle = new Replica(dir.resolve("1"), 1, 1);
+        target = new Replica(dir.resolve("2"), 2, 1);
+        founder.decide(transfer(ROUNDABOUT, once("first"), DIRECT, 5));
+        give(founder, middle, move(1, ROUNDABOUT));
+        middle.decide(transfer(ROUNDABOUT, once("second"), DIRECT, 7));
+        try (Replica lost = new Replica(dir.resolve("lost"), 2, 1)) {
+            give(founder, lost, move(2, DIRECT, UNUSED));
+            give(middle, lost, move(2, ROUNDABOUT));
+        }
+    }
+
+    @AfterEach
+    void close() {
+        Stream.of(founder, middle, target).forEach(Replica::close);
+    }
+
+    @Test
+    void eachSlotComesFromItsLastHolder() {
+        finish(middle, begin(middle));
+        assertThat(target.ask(lookUpKey(DIRECT, "k")).hasNotHere()).isTrue();
+        finish(founder, begin(founder));
+
+        assertThat(target.balance(ROUNDABOUT)).isEqualTo(-12);
+        assertThat(target.decide(lookUpKey(ROUNDABOUT, "second")).getState()).isEqualTo(Decision.State.APPLIED);
+        assertThat(target.balance(DIRECT)).isEqualTo(5);
+        assertThat(target.decide(lookUpKey(UNUSED, "k")).getState()).isEqualTo(Decision.State.OPEN);
+    }
+
+    @Test
+    void aSlotThatIsStillOpenAtTheSourceIsNotGranted() {
+        String stayed = "shopper:stayed";
+        founder.decide(transfer(stayed, once("k"), stayed + "-too", 1));
+
+        finish(founder, ship(founder, ShipAgain.newBuilder().setMove(move(2, stayed))));
+
+        assertThat(target.ask(lookUpKey(stayed, "k")).hasNotHere()).isTrue();
+    }
+
+    @Test
+    void aCopyEndsWhenAnotherSourcesOpeningDiscardsItsSlots() {
+        finish(middle, begin(middle));
+        Shipment next =
+                after(founder, unload(ship(founder, ShipAgain.newBuilder().setMove(move(2, DIRECT)))));
+
+        unload(begin(middle));
+
+        assertThat(unload(next).getTaken()).isFalse();
+    }
+
+    private Shipment begin(Replica source) {
+        Move move = source.equals(founder) ? move(2, DIRECT, UNUSED) : move(2, ROUNDABOUT, DIRECT, UNUSED);
+        return ship(source, ShipAgain.newBuilder().setMove(move));
+    }
+
+    private void finish(Replica source, Shipment opening) {
+        for (ShipmentReceipt receipt = unload(opening);
+                !receipt.getCaughtUp();
+                receipt = unload(after(source, receipt))) {
+            assertThat(receipt.getTaken()).isTrue();
+        }
+    }
+
+    private ShipmentReceipt unload(Shipment shipment) {
+        return new Carrier(founder, target).deliver(shipment);
+    }
+
+    private static Shipment after(Replica source, ShipmentReceipt receipt) {
+        return ship(source, ShipAgain.newBuilder().setReceipt(receipt));
+    }
+
+    private static Shipment ship(Replica source, ShipAgain.Builder step) {
+        return source.ask(StoreRequest.newBuilder().setShipAgain(step).build()).getShipment();
+    }
+
+    private static void give(Replica source, Replica to, Move move) {
+        source.ask(StoreRequest.newBuilder().setGive(move).build());
+        new Carrier(source, to).finish();
+    }
+
+    private static Move move(int to, String... owners) {
+        return Move.newBuilder()
+                .setTarget(to)
+                .setSlots(
+                        Slots.of(Stream.of(owners).mapToInt(Placement::slotOf)).toBytes())
+                .build();
+    }
+}

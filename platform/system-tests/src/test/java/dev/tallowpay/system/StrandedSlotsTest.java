@@ -1,0 +1,93 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.change.Reshaping;
+import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.store.api.Placement;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The target of a second growth goes back to before it got any slot. */
+class StrandedSlotsTest extends CommandTest {
+    private static final List<String> SHOPPERS =
+            IntStream.range(0, 24).mapToObj(n -> "shopper:s" + n).toList();
+    private static final List<String> MERCHANTS =
+            IntStream.range(0, 8).mapToObj(n -> "m" + n).toList();
+
+    @Test
+    void acceptingTheLossBringsItsSlotsBackAsTheyLeftTheirLastHolders() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster control = cluster.control();
+            MERCHANTS.forEach(id -> cluster.write("merchant:" + id, "PUT /v1/products/tea", "price", "{\"price\": 1}"));
+            checkOut(cluster, "first", false);
+            new Reshaping(control, withGroups(2), Set.of(), _ -> {}).run();
+            Placement between = Placement.of(Cluster.open(control.dir()).slotTable());
+            checkOut(cluster, "second", false);
+
+            Reshaping interrupted = new Reshaping(control, withGroups(3), Set.of(), said -> {
+                if (said.startsWith("Moving")) {
+                    throw new CancellationException();
+                }
+            });
+            assertThatThrownBy(interrupted::run).isInstanceOf(CancellationException.class);
+            List<Slot> target = control.slots(Tier.STORE).subList(6, 9);
+            control.stop(target);
+            for (Slot store : target) {
+                Folders.copy(control.dataDir(store), dir.resolve(store.name()));
+            }
+            control.up();
+            new Reshaping(control, withGroups(3), Set.of(), _ -> {}).run();
+            Placement after = Placement.of(Cluster.open(control.dir()).slotTable());
+            assertThat(SHOPPERS.stream()
+                            .filter(shopper -> after.shardOf(shopper) == 2)
+                            .map(between::shardOf))
+                    .contains(0, 1);
+            assertThat(MERCHANTS).anyMatch(id -> after.shardOf("merchant:" + id) == 2);
+
+            control.stop(target);
+            for (Slot store : target) {
+                Folders.delete(control.dataDir(store));
+                Folders.copy(dir.resolve(store.name()), control.dataDir(store));
+            }
+            assertThatThrownBy(control::up).hasMessageContaining("Store group 2 has lost history");
+            tallowpay("accept-loss", "--dir", control.dir(), 2).ok();
+
+            checkOut(cluster, "first", true);
+            checkOut(cluster, "second", true);
+            checkOut(cluster, "third", false);
+            assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
+            control.up();
+        }
+    }
+
+    private static void checkOut(TestCluster cluster, String key, boolean replayed) {
+        for (int n = 0; n < SHOPPERS.size(); n++) {
+            String order =
+                    "{\"merchant\": \"%s\", \"items\": [{\"sku\": \"tea\", \"quantity\": 1}], \"expected_total\": 1}"
+                            .formatted(MERCHANTS.get(n % MERCHANTS.size()));
+            TestCluster.Answer answer = cluster.write(SHOPPERS.get(n), "POST /v1/checkouts", key, order);
+            assertThat(answer.status()).as("%s", answer).isEqualTo(201);
+            if (replayed) {
+                assertThat(answer.replayed())
+                        .as("%s of %s", key, SHOPPERS.get(n))
+                        .isTrue();
+            }
+        }
+    }
+
+    private static Topology withGroups(int groups) {
+        Topology tiny = Topology.load("tiny");
+        return tiny.withTier(Tier.STORE, tiny.tier(Tier.STORE).withNodes(3 * groups, 0));
+    }
+}

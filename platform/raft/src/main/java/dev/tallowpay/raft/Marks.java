@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -23,6 +24,7 @@ final class Marks {
     private final Storage log;
     private final ArrayDeque<Mark> uncommitted = new ArrayDeque<>();
     private Lineage lineage = Lineage.getDefaultInstance();
+    private LongSupplier keptAfter = () -> 0;
 
     Marks(Storage log) {
         this.log = log;
@@ -68,11 +70,24 @@ final class Marks {
         }
     }
 
+    void keepOpeningAfter(LongSupplier term) {
+        keptAfter = term;
+    }
+
     /** Adds what was kept beside a state. */
     void learn(Lineage other) {
         List<Mark> openings = union(lineage.getOpeningsList(), other.getOpeningsList());
         if (openings.size() > MAX_OPENINGS) {
-            openings.subList(1, 1 + openings.size() - MAX_OPENINGS).clear();
+            long term = keptAfter.getAsLong();
+            Mark kept = openings.stream()
+                    .filter(opening -> opening.getTerm() > term)
+                    .findFirst()
+                    .orElse(openings.getFirst());
+            openings.removeAll(openings.stream()
+                    .skip(1)
+                    .filter(opening -> !opening.equals(kept))
+                    .limit(openings.size() - MAX_OPENINGS)
+                    .toList());
         }
         lineage = lineage.toBuilder()
                 .clearOpenings()

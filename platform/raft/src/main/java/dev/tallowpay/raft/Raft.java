@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,11 @@ public final class Raft {
      */
     public void recallCommitted(Position entry) {
         log.recallCommitted(entry);
+    }
+
+    /** The {@link #lineage} keeps the first opening after this term, so that {@link Openings#wentOnWithout} stays true. */
+    public void keepOpeningAfter(LongSupplier term) {
+        log.keepOpeningAfter(term);
     }
 
     public void tick() {

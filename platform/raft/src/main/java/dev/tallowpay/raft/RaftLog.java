@@ -126,7 +126,13 @@ final class RaftLog {
     }
 
     void recallCommitted(Position entry) {
-        committedBefore = entry;
+        if (entry.index() > committedBefore.index() && contains(entry)) {
+            committedBefore = entry;
+        }
+    }
+
+    void keepOpeningAfter(LongSupplier term) {
+        marks.keepOpeningAfter(term);
     }
 
     boolean hasRoom() {

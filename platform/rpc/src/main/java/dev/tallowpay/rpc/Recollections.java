@@ -15,10 +15,16 @@ public final class Recollections {
     private final Map<Integer, Landmark> keptByGroup = new HashMap<>();
     private final Map<Long, Landmark> handedBackByCluster = new HashMap<>();
     private Supplier<@Nullable Landmark> reached = () -> null;
+    private Runnable listener = () -> {};
 
     /** For a replica. The supplier is asked before each answer. */
     public void announce(Supplier<@Nullable Landmark> latest) {
         reached = latest;
+    }
+
+    /** For a replica. The listener runs after each landmark that is handed back, ahead of that caller's next call. */
+    public void onHandedBack(Runnable next) {
+        listener = next;
     }
 
     /** For a replica: the latest that any caller has handed back. */
@@ -31,16 +37,17 @@ public final class Recollections {
         return reached.get();
     }
 
-    void takeBack(Landmark landmark) {
+    /** For a replica: a caller remembers this. */
+    public void takeBack(Landmark landmark) {
         handedBackByCluster.merge(landmark.cluster(), landmark, Landmark::or);
+        listener.run();
     }
 
-    void keep(Peer replica, Landmark landmark) {
+    public void keep(Peer replica, Landmark landmark) {
         keptByGroup.merge(groupOf(replica), landmark, Landmark::or);
     }
 
-    @Nullable
-    Landmark keptFor(Peer peer) {
+    public @Nullable Landmark keptFor(Peer peer) {
         return peer.tier() == Tier.STORE ? keptByGroup.get(groupOf(peer)) : null;
     }
 

@@ -49,6 +49,11 @@ public record DataFolder(Path dir, Seat seat) {
         return log().resolve("ages");
     }
 
+    /** The last write that was applied from the log. It too goes wherever the log goes. */
+    public Path applied() {
+        return log().resolve("applied");
+    }
+
     private Path permit() {
         return dir.resolve("may-begin");
     }

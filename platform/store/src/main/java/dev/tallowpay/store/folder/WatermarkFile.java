@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.log.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,8 +16,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's identity, an entry's index and term, and a CRC-32C. It is overwritten in place and synced only at the
- * close, so a write costs microseconds and outlasts the process at once. For one thread at a time.
+ * The cluster's identity, an entry's index and term, and a CRC-32C. It is overwritten in place and seldom
+ * synced, so a write costs microseconds and outlasts the process at once. For one thread at a time.
  */
 public final class WatermarkFile implements Closeable {
     private static final int BODY_BYTES = 3 * Long.BYTES;
@@ -63,6 +64,12 @@ public final class WatermarkFile implements Closeable {
         CRC32C crc = new CRC32C();
         crc.update(bytes.array(), 0, BODY_BYTES);
         return bytes.putInt((int) crc.getValue()).flip();
+    }
+
+    public void sync(Disk disk) throws IOException {
+        if (channel != null) {
+            disk.sync(path, channel, BODY_BYTES + Integer.BYTES);
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
 import java.util.HashSet;
@@ -35,14 +36,22 @@ final class ForgottenTerms {
             passed = true;
             long reached = watermark.position().term();
             if (reached > raft.term() || (leaderReported && startedBesideAVoter())) {
-                // A message of no kind only tells the term.
-                raft.receive(
-                        from,
-                        Message.newBuilder()
-                                .setTerm(Math.max(reached, raft.term()) + 1)
-                                .build());
+                enter(from, Math.max(reached, raft.term()) + 1);
             }
         }
+    }
+
+    /** A leader that hears late of a write beyond its log has been deposed, or holds a forgotten term again. */
+    void deposeIfBehind(Position last) {
+        Position reached = watermark.position();
+        if (raft.state() == Raft.State.LEADER && !last.covers(reached)) {
+            enter(self, Math.max(reached.term(), raft.term() + 1));
+        }
+    }
+
+    /** A message of no kind only tells the term. */
+    private void enter(int from, long term) {
+        raft.receive(from, Message.newBuilder().setTerm(term).build());
     }
 
     private boolean startedBesideAVoter() {

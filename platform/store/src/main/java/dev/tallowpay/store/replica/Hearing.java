@@ -33,16 +33,21 @@ final class Hearing {
         landmark = new Landmark(cluster, 0, 0);
         over = node.roster().tier(Tier.LEDGER).isEmpty();
         node.recollections().announce(this::landmark);
+        hear();
     }
 
     boolean over() {
         return over;
     }
 
-    void tick() {
+    /** Takes in what the callers have handed back so far. */
+    void hear() {
         node.recollections()
                 .handedBack(cluster)
-                .ifPresent(reached -> watermark.raise(new Position(reached.index(), reached.term())));
+                .ifPresent(reached -> watermark.hear(new Position(reached.index(), reached.term())));
+    }
+
+    void tick() {
         over = over || ++ticks >= MOST_TICKS || (ticks >= LEAST_TICKS && everyLedgerHasSpoken());
     }
 

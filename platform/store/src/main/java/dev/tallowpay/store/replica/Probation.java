@@ -69,13 +69,18 @@ final class Probation implements Service {
     /** Call before the Raft core gets the message. */
     void hear(int from, Message message) {
         if (message.getWatermarkIndex() > 0) {
-            watermark.raise(new Position(message.getWatermarkIndex(), message.getWatermarkTerm()));
+            watermark.hear(new Position(message.getWatermarkIndex(), message.getWatermarkTerm()));
         }
         forgottenTerms.hear(from, message);
         restarts.hear(from, message, raft.term(), raft.state() != Raft.State.REJOINING);
         if (message.hasAppendReply() && message.getTerm() == raft.term() && leads() && !inDoubt()) {
             restarts.forget();
         }
+    }
+
+    /** Call before each round, so that no request gets past news of the watermark. The log ends at {@code last}. */
+    void checkLead(Position last) {
+        forgottenTerms.deposeIfBehind(last);
     }
 
     /** Adds what this replica knows to a message of the Raft core. */
@@ -143,6 +148,8 @@ final class Probation implements Service {
             }
             case ACCEPT_LOSS -> {
                 long term = raft.term();
+                // Or a power cut would bring the old watermark back, and the loss with it.
+                watermark.syncNextWrite();
                 replica.call(call, reply -> {
                     if (reply instanceof Reply.Answer) {
                         trustedTerm = Math.max(trustedTerm, term);

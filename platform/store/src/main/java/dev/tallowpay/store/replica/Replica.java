@@ -102,8 +102,11 @@ public final class Replica implements Role {
         // All that the disk can fail is above, so that a start can be repeated.
         peers = new Peers(node, folder.seat());
         reachability = new Reachability(node, peers);
+        long cluster = folder.seat().cluster();
         watermark = new Watermark(
-                new WatermarkFile(settings.watermark(), folder.seat().cluster()));
+                new WatermarkFile(settings.watermark(), cluster),
+                new WatermarkFile(folder.applied(), cluster),
+                settings.disk());
         applier = new Applier(state, log.base(), custody, watermark, settings.priority());
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
@@ -114,7 +117,9 @@ public final class Replica implements Role {
                 Openings.through(lineage, Math.max(log.last().index(), state.appliedIndex())),
                 new RaftHost(),
                 new SplittableRandom(new SecureRandom().nextLong()));
-        hearing = new Hearing(node, watermark, folder.seat().cluster());
+        hearing = new Hearing(node, watermark, cluster);
+        raft.keepOpeningAfter(() -> watermark.position().term());
+        raft.recallCommitted(watermark.ofLog());
         recallCommitted();
         ages = new DiskAges(folder.ages(), raft, peers, this::post);
         metrics = new ReplicaMetrics(node.metrics());
@@ -157,6 +162,7 @@ public final class Replica implements Role {
 
     private void listen() {
         node.serve(console.handler());
+        node.recollections().onHandedBack(() -> handle(hearing::hear));
         peers.onMessage((from, message) -> handle(() -> {
             if (!hearing.over()) {
                 return;
@@ -223,6 +229,7 @@ public final class Replica implements Role {
         if (closed) {
             return;
         }
+        probation.checkLead(log.last());
         if (intake.deposed()) {
             reads.abandonRounds();
             delivery.deliver(raft.commitIndex(), 0);

@@ -1,66 +1,63 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.store.folder.WatermarkFile;
-import java.io.IOException;
-import java.lang.System.Logger.Level;
 
 /**
  * The last entry with a caller's write that any replica of the group is known to have applied. It is kept away from the
- * data, so it stays when that goes back, and every later leader's log must have it. It is only evidence: a replica that
- * cannot read or write it goes on without.
+ * data, so it stays when that goes back, and every later leader's log must have it.
  */
 final class Watermark {
-    private static final System.Logger LOG = System.getLogger(Watermark.class.getName());
+    private final SavedPosition ofGroup;
+    private final SavedPosition ofLog;
+    private final Disk disk;
+    private volatile boolean syncDue;
 
-    private final WatermarkFile file;
-    private volatile Position highest;
-    private Position saved = Position.ORIGIN;
-    private boolean failing;
-
-    Watermark(WatermarkFile file) {
-        this.file = file;
-        try {
-            saved = file.read();
-        } catch (IOException e) {
-            LOG.log(Level.WARNING, "Starting without a watermark: {0}", e);
-        }
-        highest = saved;
+    Watermark(WatermarkFile apart, WatermarkFile besideTheLog, Disk disk) {
+        this.disk = disk;
+        ofGroup = new SavedPosition(apart);
+        ofLog = new SavedPosition(besideTheLog);
     }
 
     Position position() {
-        return highest;
+        return ofGroup.position();
+    }
+
+    /** The last write that was applied from this very log. It goes wherever the log goes, and so vouches for one that is put back. */
+    Position ofLog() {
+        return ofLog.position();
     }
 
     /** On any thread. */
-    synchronized void raise(Position applied) {
-        if (!highest.covers(applied)) {
-            highest = applied;
+    void hear(Position appliedElsewhere) {
+        ofGroup.raise(appliedElsewhere);
+    }
+
+    /** On the apply thread. */
+    void raise(Position applied) {
+        ofGroup.raise(applied);
+        ofLog.raise(applied);
+        if (syncDue) {
+            syncDue = false;
+            ofGroup.sync(disk);
         }
     }
 
-    /** On the apply thread, before the answers leave. After a failure, the next call tries again. */
+    /** On any thread. */
+    void syncNextWrite() {
+        syncDue = true;
+    }
+
+    /** On the apply thread, before the answers leave. */
     void save() {
-        Position latest = position();
-        if (!latest.equals(saved)) {
-            try {
-                file.write(latest);
-                saved = latest;
-                failing = false;
-            } catch (IOException e) {
-                LOG.log(failing ? Level.DEBUG : Level.WARNING, "Cannot write the watermark: {0}", e);
-                failing = true;
-            }
-        }
+        ofGroup.save();
+        ofLog.save();
     }
 
     /** On the apply thread. */
     void close() {
-        save();
-        try {
-            file.close();
-        } catch (IOException e) {
-            LOG.log(Level.WARNING, "Cannot sync the watermark: {0}", e);
-        }
+        ofGroup.close();
+        ofLog.close();
     }
 }

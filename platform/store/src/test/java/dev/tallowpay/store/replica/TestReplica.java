@@ -13,6 +13,7 @@ import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
+import dev.tallowpay.rpc.Recollections;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Roster;
@@ -44,7 +45,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,6 +57,7 @@ final class TestReplica implements Node {
     /** So small that a few writes outgrow the log that is kept. */
     private static final int SEGMENT_BYTES = 1 << 10;
 
+    final Set<Path> synced = ConcurrentHashMap.newKeySet();
     volatile boolean isolated;
     volatile boolean diskFull;
     volatile Callers callers = Callers.NONE;
@@ -88,6 +92,7 @@ final class TestReplica implements Node {
                     throw new IOException("No space left on device");
                 }
                 Disk.super.sync(file, channel, length);
+                synced.add(file);
             }
         };
         try {
@@ -199,6 +204,11 @@ final class TestReplica implements Node {
                 });
             }
         };
+    }
+
+    @Override
+    public Recollections recollections() {
+        return node.recollections();
     }
 
     @Override

@@ -5,12 +5,14 @@ import static dev.tallowpay.store.replica.TestShard.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.Landmark;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.api.Decision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,9 +106,11 @@ class WatermarkTest {
         awaitFollowers();
 
         restartAll(replica -> {
-            Files.deleteIfExists(StoreSettings.in(shard.dataDir(replica.self())).watermark());
+            loseWatermark(replica);
             if (replica.self().index() < 2) {
                 putBackNewestAsAfterACrash(replica);
+                // A power cut can lose this one too.
+                Files.deleteIfExists(shard.dataDir(replica.self()).resolve("log/applied"));
             }
         });
         eventually()
@@ -121,6 +125,71 @@ class WatermarkTest {
         });
 
         assertThat(shard.count()).isEqualTo(2);
+    }
+
+    @Test
+    void newestDataThatIsPutBackAloneBesideTheRunningForkIsNotOverwritten() throws IOException {
+        write("second");
+        awaitFollowers();
+        restartAll(replica -> {
+            copy(replica, "newest");
+            putBack(replica, "old");
+        });
+        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
+        awaitFollowers();
+        restartAll(this::loseWatermark);
+        shard.count();
+        awaitFollowers();
+
+        TestReplica stopped = shard.replicas().getFirst();
+        stopped.stop();
+        putBackNewestAsAfterACrash(stopped);
+        TestReplica newest = shard.restart(stopped);
+
+        eventually()
+                .until(() -> newest.status().containsKey("problem")
+                        || newest.status("role").equals("follower"));
+        assertThat(newest.status())
+                .hasEntrySatisfying(
+                        "problem", said -> assertThat(said).asString().contains("another history"));
+    }
+
+    @Test
+    void aCallerThatComesLateStopsTheGroupBeforeItsOwnWrite() throws IOException {
+        write("lost");
+        Map<String, Object> before = shard.statusOfLeader();
+        var landmark =
+                new Landmark(1, (Long) before.getOrDefault("term", 0L), (Long) before.getOrDefault("commit", 0L));
+        restartAll(replica -> {
+            putBack(replica, "old");
+            loseWatermark(replica);
+        });
+        shard.count();
+
+        for (TestReplica replica : shard.replicas()) {
+            replica.loop().execute(() -> replica.recollections().takeBack(landmark));
+        }
+
+        assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+    }
+
+    @Test
+    void anAcceptedLossWouldOutlastAPowerCut() throws IOException {
+        write("lost");
+        restartAll(replica -> putBack(replica, "old"));
+        assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+
+        shard.ask(ProbationTest.ACCEPT_LOSS);
+
+        assertThat(shard.replicas()).anyMatch(replica -> replica.synced.contains(watermarkOf(replica)));
+    }
+
+    private Path watermarkOf(TestReplica replica) {
+        return StoreSettings.in(shard.dataDir(replica.self())).watermark();
+    }
+
+    private void loseWatermark(TestReplica replica) throws IOException {
+        Files.deleteIfExists(watermarkOf(replica));
     }
 
     private void putBackNewestAsAfterACrash(TestReplica replica) throws IOException {

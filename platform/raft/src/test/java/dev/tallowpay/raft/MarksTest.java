@@ -1,0 +1,28 @@
+package dev.tallowpay.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.raft.sim.MemoryLog;
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Entry;
+import org.junit.jupiter.api.Test;
+
+class MarksTest {
+    @Test
+    void noNumberOfElectionsHidesThatTheLogWentOnWithoutAnEntry() {
+        Position lost = new Position(5, 3);
+        RaftLog log = new RaftLog(new MemoryLog(), () -> 0);
+        log.keepOpeningAfter(lost::term);
+
+        for (int term = 1; term <= 600; term++) {
+            log.append(Entry.newBuilder()
+                    .setTerm(term)
+                    .setPayload(Batch.newBuilder().setNonce(term).build().toByteString())
+                    .build());
+            log.commitTo(log.last().index());
+        }
+
+        assertThat(log.lineage().getOpeningsList()).hasSize(256);
+        assertThat(Openings.wentOnWithout(log.lineage(), lost)).isTrue();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.log.Disk;
+import dev.tallowpay.store.folder.WatermarkFile;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+
+/** A position that only rises, and its file. It is only evidence: a replica that cannot read or write it goes on without. */
+final class SavedPosition {
+    private static final System.Logger LOG = System.getLogger(SavedPosition.class.getName());
+
+    private final WatermarkFile file;
+    private volatile Position highest;
+    private Position saved = Position.ORIGIN;
+    private boolean failing;
+
+    SavedPosition(WatermarkFile file) {
+        this.file = file;
+        try {
+            saved = file.read();
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "Starting without a watermark: {0}", e);
+        }
+        highest = saved;
+    }
+
+    Position position() {
+        return highest;
+    }
+
+    /** On any thread. */
+    synchronized void raise(Position applied) {
+        if (!highest.covers(applied)) {
+            highest = applied;
+        }
+    }
+
+    /** On the apply thread, before the answers leave. After a failure, the next call tries again. */
+    void save() {
+        Position latest = position();
+        if (!latest.equals(saved)) {
+            try {
+                file.write(latest);
+                saved = latest;
+                failing = false;
+            } catch (IOException e) {
+                LOG.log(failing ? Level.DEBUG : Level.WARNING, "Cannot write the watermark: {0}", e);
+                failing = true;
+            }
+        }
+    }
+
+    /** On the apply thread. */
+    void sync(Disk disk) {
+        save();
+        try {
+            file.sync(disk);
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "Cannot sync the watermark: {0}", e);
+        }
+    }
+
+    /** On the apply thread. */
+    void close() {
+        save();
+        try {
+            file.close();
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "Cannot close the watermark: {0}", e);
+        }
+    }
+}

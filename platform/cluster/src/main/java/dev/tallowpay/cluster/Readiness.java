@@ -142,7 +142,7 @@ final class Readiness {
                 int group = Placement.of(cluster.slotTable()).shardOf(callers.get(shard));
                 if (answer.statusCode() == 200) {
                     lost.remove(group);
-                } else if (answer.body().contains("history_lost")) {
+                } else if (answer.body().contains("history_lost") || hasLostHistory(group)) {
                     // It has been reached, and is named later.
                     lost.add(group);
                 } else {
@@ -155,6 +155,14 @@ final class Readiness {
             }
         }
         return Optional.empty();
+    }
+
+    /** Such a group may have lost its slots too, and then no look-up gets to it. */
+    private boolean hasLostHistory(int group) {
+        List<Slot> replicas = nodes.stream()
+                .filter(slot -> slot.tier() == Tier.STORE && slot.group() == group)
+                .toList();
+        return leadersAmong(replicas).stream().anyMatch(leader -> leader.facts().has("history_lost"));
     }
 
     /** What a host can find out without a token. */

@@ -7,10 +7,18 @@
 
 **Cause.** The source has given the slots away, the target has never had them, and only a grant opens a slot.
 
-**Still open.** No fix was built. Two were thought through:
+**Fix.** `accept-loss` finds the slots that no group has open (`StrandedSlots`), and carries each one's old copy from its last holder to the target (`OldCopy`). The source only reads, and the target takes ordinary shipments.
 
-- `accept-loss` opens the slots empty. That throws away all that their owners had before the move, which still exists, and opens keys that were never lost.
-- The source ships its old copy again. It still has it, and `Export` would do. But after two growths a slot may have passed through several groups, each with an older copy, and only the target knew which was the last.
-  The wrong one would open paid keys without a word. So each source would have to record what it granted, which changes the stored format.
+After two growths a slot may have passed through several groups, and the wrong copy would open paid keys. That seemed to need a record of grants, and so a new format. It does not: slots only move upwards, and only a holder has data of one.
+So the groups are asked from the highest down, and each grants the slots for which it finds any data. The founder grants the rest. Opening the slots empty was rejected, since it throws away data that still exists.
 
-`harness/finds/record-K8-rolled-back-target-strands-slots/run` shows it.
+Two more faults showed on the way:
+
+- `up` never named the loss, because its look-up could not reach the group. It now asks the group's leader.
+- With two commands at once, one source's opening could discard what another source's copy had brought, and that copy would still grant. Such an opening now ends the other copy.
+
+**Test.** `StrandedSlotsTest`, with two growths, and `OldCopyTest`. The script showed the bug before.
+
+**Cost.** One new read, `ShipAgain`, which 0.4.0 lacks; nothing stored changes. Each group below the target may have its whole journal read once.
+
+**Limit.** If a second group went back into the middle of its own import of the same slots, and has since heard that they moved on, its part of a copy is taken for the whole. That follows from the code, and was not run.

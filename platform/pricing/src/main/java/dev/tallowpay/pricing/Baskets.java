@@ -57,6 +57,7 @@ final class Baskets {
                 case Lookup.Prices prices -> priced(prices);
                 case Lookup.Unknown unknown ->
                     exchange.answer(Response.newBuilder().setRejection(unknown.rejection()));
+                case Lookup.Lost lost -> exchange.answer(Response.newBuilder().setRejection(lost.rejection()));
                 case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
                 case Lookup.Failed _ ->
                     priceWait.missed(
@@ -95,6 +96,7 @@ final class Baskets {
             switch (lookup) {
                 case Lookup.Prices prices -> priced(prices);
                 case Lookup.Unknown unknown -> reject(exchange, unknown.rejection());
+                case Lookup.Lost lost -> reject(exchange, lost.rejection());
                 case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
                 case Lookup.Failed _ ->
                     baskets.priceWait.missed(exchange, askedAt, it -> reject(it, Lookup.Failed.ELSEWHERE));

@@ -29,6 +29,7 @@ record CartAddition(Exchange exchange, BasketView line, PriceWait priceWait, lon
         switch (lookup) {
             case Lookup.Prices _ -> exchange.decide(added, transaction());
             case Lookup.Unknown unknown -> exchange.write(added, Branches.reject(unknown.rejection()));
+            case Lookup.Lost lost -> exchange.write(added, Branches.reject(lost.rejection()));
             case Lookup.Failed failed when failed.onCallersShard(exchange) -> exchange.refuse(failed.cause());
             case Lookup.Failed _ ->
                 priceWait.missed(exchange, askedAt, it -> it.write(added, Branches.reject(Lookup.Failed.ELSEWHERE)));

@@ -113,7 +113,7 @@ final class Catalog {
                         basket.products(),
                         slot,
                         lookup -> {
-                            Lookup.Prices fallback = lookup instanceof Lookup.Failed
+                            Lookup.Prices fallback = lookup instanceof Lookup.Failed || lookup instanceof Lookup.Lost
                                     ? shelf.copy().find(basket, slot)
                                     : null;
                             done.accept(fallback != null ? fallback : lookup);

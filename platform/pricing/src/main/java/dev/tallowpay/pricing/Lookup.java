@@ -43,6 +43,15 @@ sealed interface Lookup {
         }
     }
 
+    /** The merchant's shard has lost history, so its prices may have been replaced. */
+    record Lost() implements Lookup {
+        Rejection rejection() {
+            return Rejection.newBuilder()
+                    .setReason(Rejection.Reason.HISTORY_LOST)
+                    .build();
+        }
+    }
+
     /** The merchant's shard gave no prices. */
     record Failed(int shard, Cause cause) implements Lookup {
         static final Rejection ELSEWHERE = Rejection.newBuilder()

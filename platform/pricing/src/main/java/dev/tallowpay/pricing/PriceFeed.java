@@ -5,6 +5,7 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.store.api.Changes;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Tail;
 import java.time.Duration;
 
@@ -54,15 +55,26 @@ final class PriceFeed {
     private void poll() {
         polling = true;
         sentAt = clock.nanos();
-        Tail.Builder tail =
-                Tail.newBuilder().setAfter(copy.position()).setMark(copy.mark()).setLimit(StoreLimits.PAGE_ITEMS);
-        store.ask(shard, StoreRequest.newBuilder().setTail(tail), answer -> answered(answer.getChanges()), _ -> {
-            polling = false;
-            failed = true;
-        });
+        Tail.Builder tail = Tail.newBuilder()
+                .setAfter(copy.position())
+                .setMark(copy.mark())
+                .setLimit(StoreLimits.PAGE_ITEMS)
+                .setHeedsLoss(true);
+        store.ask(shard, StoreRequest.newBuilder().setTail(tail), this::answered, _ -> unanswered());
     }
 
-    private void answered(Changes changes) {
+    private void unanswered() {
+        polling = false;
+        failed = true;
+    }
+
+    private void answered(StoreResponse answer) {
+        if (answer.hasDecision()) {
+            // The shard has lost history, and confirms nothing.
+            unanswered();
+            return;
+        }
+        Changes changes = answer.getChanges();
         polling = false;
         failed = false;
         copy.follow(changes, sentAt);

@@ -93,7 +93,7 @@ final class ReadThrough {
             served.add(waiting.remove());
             products.addAll(served.getLast().products());
         }
-        Query.Builder query = Query.newBuilder().setOwner(Shelves.OWNER);
+        Query.Builder query = Query.newBuilder().setOwner(Shelves.OWNER).setHeedsLoss(true);
         products.forEach(product -> query.addReads(Read.newBuilder().setRow(product)));
         int rows = fetchingAll ? StoreLimits.PAGE_ITEMS : prefetchRows;
         String prefetchAfter = rows > 0 ? copy.prefetchAfter() : null;
@@ -106,6 +106,10 @@ final class ReadThrough {
                 shard,
                 StoreRequest.newBuilder().setQuery(query),
                 answer -> {
+                    if (answer.hasDecision()) {
+                        fail(served, new Lookup.Lost());
+                        return;
+                    }
                     Slots open = copy.openIn(answer.getFindings().getHolding());
                     Map<String, Long> prices =
                             absorb(answer.getFindings(), open, products.size(), prefetchAfter, sentAt);
@@ -118,14 +122,16 @@ final class ReadThrough {
                     }
                     next();
                 },
-                cause -> {
-                    // Those who came since would fare no better, and have waited long enough.
-                    fetchingAll = false;
-                    served.addAll(waiting);
-                    waiting.clear();
-                    served.forEach(waiter -> waiter.done().accept(new Lookup.Failed(shard, cause)));
-                    next();
-                });
+                cause -> fail(served, new Lookup.Failed(shard, cause)));
+    }
+
+    /** Those who came since would fare no better, and have waited long enough. */
+    private void fail(List<Waiter> served, Lookup failure) {
+        fetchingAll = false;
+        served.addAll(waiting);
+        waiting.clear();
+        served.forEach(waiter -> waiter.done().accept(failure));
+        next();
     }
 
     private void next() {

@@ -26,11 +26,15 @@ import java.util.function.Supplier;
 /**
  * Stands before a leader's handler while the group's data may be an older copy: after two of its replicas have
  * {@linkplain Restarts started}, until it has compared its history with every other group's. And while it is known to be
- * one, since the log lacks the {@link Watermark}. Meanwhile it answers only for keys that are settled, and takes no credits
- * or slots. Nothing here is replicated. Use on the loop.
+ * one, since the log lacks the {@link Watermark}. Meanwhile it answers only for keys that are settled, takes no credits
+ * or slots, and gives out no prices. Nothing here is replicated. Use on the loop.
  */
 final class Probation implements Service {
     private static final Reply NOT_YET = new Reply.Refused(Cause.UNAVAILABLE);
+    private static final Reply LOST = new Reply.Answer(StoreResponse.newBuilder()
+            .setDecision(Decision.newBuilder().setState(Decision.State.HISTORY_LOST))
+            .build()
+            .toByteArray());
 
     private final Node node;
     private final Raft raft;
@@ -118,6 +122,7 @@ final class Probation implements Service {
     public void call(Call call, Consumer<Reply> done) {
         if (!inDoubt()
                 && !lacksWatermark()
+                && !withholdsPrices(call)
                 && !(StateMachine.isDelivery(call.body()) && Agreement.lostHistory(state.get()))) {
             replica.call(call, done);
             return;
@@ -159,7 +164,13 @@ final class Probation implements Service {
             }
             case ACKNOWLEDGE, IF_SETTLED, KIND_NOT_SET -> replica.call(call, done);
             case QUERY, TAIL -> {
-                if (lacksWatermark()) {
+                if (withholdsPrices(call)) {
+                    done.accept(
+                            request.getQuery().getHeedsLoss()
+                                            || request.getTail().getHeedsLoss()
+                                    ? LOST
+                                    : NOT_YET);
+                } else if (lacksWatermark()) {
                     replica.call(call, done);
                 } else {
                     done.accept(NOT_YET);
@@ -167,6 +178,11 @@ final class Probation implements Service {
             }
             case GIVE, ADVANCE, SHIPMENT, SHIP_AGAIN -> done.accept(NOT_YET);
         }
+    }
+
+    /** Other groups would settle keys and money by them. */
+    private boolean withholdsPrices(Call call) {
+        return call.context().flow() == Flow.PRICE_FEED && open.getAsBoolean() && lostHistory();
     }
 
     /** A copy from before a growth compares with the new groups only once it has had a parcel from them. */

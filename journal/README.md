@@ -371,6 +371,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
+- [Gaps in the watermarks and the callers' word](store-watermark-gaps.md)
+- [A group that had lost history gave out its old prices](record-lost-history-sells-at-old-price.md)
 - [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
 - [The outside audit on the fixes](audit-of-the-fixes.md)

@@ -386,3 +386,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A guarded channel's refusals overflowed the caller's stack](clients-grpc-refusal-overflows-stack.md)
 - [Some of nginx's own errors were still HTML](clients-nginx-own-html-errors.md)
 - [A restart of all gateways was taken for a handover](edge-restart-of-all-taken-for-handover.md)
+- [Gateways that were cut off while the pricing tier moved never learned the map](ops-silent-gateway-misses-the-map.md)
+- [A node that slept through a rotation blocked every later one](ops-paused-node-blocks-rotations.md)

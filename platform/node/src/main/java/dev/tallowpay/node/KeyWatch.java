@@ -13,19 +13,23 @@ import java.util.function.Supplier;
 
 /**
  * The keys that a node accepts, kept in step with their files. A rotation always keeps one key while it changes another,
- * so files that have none in common with what is held are a mistake, which a running node does not follow.
+ * so files that have none in common with what is held are a mistake, which a running node does not follow,
+ * unless it has slept through a rotation.
  */
 final class KeyWatch implements Supplier<List<byte[]>> {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final System.Logger LOG = System.getLogger(KeyWatch.class.getName());
 
     private final RotatingKey files;
+    private final Supplier<List<String>> replaced;
     private volatile List<byte[]> keys;
     private volatile KeyPrints prints;
     private String disowned = "";
     private String complaint = "";
 
-    KeyWatch(RotatingKey files) throws IOException {
+    /** @param replaced gives the fingerprints of the keys that rotations have replaced */
+    KeyWatch(RotatingKey files, Supplier<List<String>> replaced) throws IOException {
+        this.replaced = replaced;
         this.files = files;
         this.keys = files.accepted();
         this.prints = KeyPrints.of(files, keys);
@@ -72,11 +76,11 @@ final class KeyWatch implements Supplier<List<byte[]>> {
         return owned;
     }
 
-    private synchronized void reload(Consumer<List<byte[]>> changed) {
+    synchronized void reload(Consumer<List<byte[]>> changed) {
         try {
             List<byte[]> found = owned(files.accepted());
             int kept = countHeld(found);
-            if (kept == 0) {
+            if (kept == 0 && !replaced.get().contains(prints.current())) {
                 throw new IOException(files.current() + " was replaced, not rotated");
             }
             boolean same = kept == found.size() && kept == keys.size();

@@ -45,11 +45,11 @@ public final class Membership {
     Membership(NodeConfig config, Peer self, Roster roster) throws IOException {
         salt = Files.readAllBytes(config.salt());
         terms = Terms.of(config.openingCredit(), roster.slots().foundingShards(), salt);
-        linkKeys = new KeyWatch(new RotatingKey(config.linkSecret()));
-        tokenKeys = new KeyWatch(new RotatingKey(config.tokenKey()));
+        linkKeys = new KeyWatch(new RotatingKey(config.linkSecret()), List::of);
+        replaced = new ReplacedKeys(config.tokenKey());
+        tokenKeys = new KeyWatch(new RotatingKey(config.tokenKey()), replaced::read);
         founding = config.linkSecret().resolveSibling(FOUNDING);
         this.self = self;
-        replaced = new ReplacedKeys(config.tokenKey());
         rosters = () -> roster;
         witness = new TokenKeyWitness(config.tokenKey(), tokenKeys::prints, this::hostHasGateway, thread);
         consoles = new PeerConsoles(self, linkKeys, config.tls());

@@ -88,6 +88,7 @@ final class RunningNode {
             LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");
             tokenKey.awaitFirstAnswer();
             new SlotWatch(rpc::roster, membership.consoles(), moved -> map.learn(moved, rpc)).start();
+            new MapSearch(rpc, map, membership.consoles()).start();
         }
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())

@@ -64,6 +64,14 @@ public final class MapExchange {
         return held.text();
     }
 
+    /** Whether this node has opened a link to that tier on which the peer still speaks. */
+    public boolean hearsFrom(Tier tier) {
+        return versions.keySet().stream()
+                .anyMatch(link -> link instanceof Outgoing out
+                        && out.peer().tier() == tier
+                        && !out.heartbeat().silent());
+    }
+
     void opened(Connection connection) {
         if (versions.putIfAbsent(connection, 0L) == null && held.version() > 0) {
             announce(connection);

@@ -54,6 +54,10 @@ final class Outgoing extends Connection {
         this.slowStart = new SlowStart(loop.nanos());
     }
 
+    Peer peer() {
+        return link.peer();
+    }
+
     Standing standing() {
         return standing;
     }

@@ -1,0 +1,32 @@
+package dev.tallowpay.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.files.RotatingKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyWatchTest {
+    private static final byte[] OLD = "o".repeat(32).getBytes(UTF_8);
+    private static final byte[] NEW = "n".repeat(32).getBytes(UTF_8);
+
+    @Test
+    void aNodeThatSleptThroughARotationFollowsItButNotAnOverwrittenFile(@TempDir Path dir) throws IOException {
+        Path file = Files.write(dir.resolve("token.key"), OLD);
+        var replaced = new ReplacedKeys(file);
+        var watch = new KeyWatch(new RotatingKey(file), replaced::read);
+
+        Files.write(file, NEW);
+        watch.reload(_ -> {});
+        assertThat(watch.get()).containsExactly(OLD);
+
+        replaced.add(RotatingKey.fingerprint(OLD));
+        watch.reload(_ -> {});
+        assertThat(watch.get()).containsExactly(NEW);
+        assertThat(watch.prints().current()).isEqualTo(RotatingKey.fingerprint(NEW));
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Slot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StaleGatewayTest extends CommandTest {
+    @Test
+    void aGatewayThatMissedTheMoveOfEveryPricingNodeFindsTheMap() throws IOException {
+        int port = freeBasePort();
+        tallowpay("init", "--dir", dir.resolve("a"), "--topology", topology(port, "p: {address: 127.0.0.4"))
+                .ok();
+        List.of("g", "p", "q").forEach(host -> copy(dir.resolve("a"), dir.resolve(host)));
+        upOnHosts("a", "g", "p");
+        Cluster front = Cluster.open(dir.resolve("g"));
+        Slot gateway = front.slot("gateway-0");
+        front.kill(List.of(gateway));
+
+        Path moved = topology(port, "q: {address: 127.0.0.5");
+        together(Stream.of("a", "p", "q")
+                .map(host -> List.of("apply", "--dir", dir.resolve(host), "--host", host, "--topology", moved))
+                .toArray(List<?>[]::new));
+        front.start(List.of(gateway));
+
+        Eventually.until("the gateway to use the new map", () -> front.logTail(gateway).contains("using map"));
+    }
+
+    private Path topology(int port, String pricingHost) throws IOException {
+        return Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %d, hosts: {
+                  a: {address: 127.0.0.2, tiers: [ledger, store]}, g: {address: 127.0.0.3, tiers: [gateway]},
+                  %s, tiers: [pricing]}}}
+                """.formatted(port, pricingHost));
+    }
+}

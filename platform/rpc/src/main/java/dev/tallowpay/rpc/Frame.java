@@ -43,7 +43,7 @@ sealed interface Frame {
             case Proof.TYPE -> new Proof(take(in, Handshake.NONCE_BYTES), rest(in));
             case Ping.TYPE -> Ping.read(in);
             case Reached.TYPE -> new Reached(landmark(in));
-            case Pong.TYPE -> new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()]);
+            case Pong.TYPE -> new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()], in.hasRemaining() ? in.getLong() : 0);
             case Notice.TYPE -> new Notice(Standing.values()[in.get()]);
             case Request.TYPE -> Request.read(in);
             case Response.TYPE -> Response.read(in);
@@ -152,12 +152,13 @@ sealed interface Frame {
         }
     }
 
-    record Pong(long pingSentAt, long sentAt, Standing standing) implements Frame {
+    /** {@code process} says whose clock it is. Release 0.4.0 leaves it out, which is read as 0. */
+    record Pong(long pingSentAt, long sentAt, Standing standing, long process) implements Frame {
         static final byte TYPE = 4;
 
         @Override
         public void writeTo(ByteBuffer out) {
-            out.put(TYPE).putLong(pingSentAt).putLong(sentAt).put((byte) standing.ordinal());
+            out.put(TYPE).putLong(pingSentAt).putLong(sentAt).put((byte) standing.ordinal()).putLong(process);
         }
     }
 

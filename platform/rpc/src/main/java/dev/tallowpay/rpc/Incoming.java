@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.overload.Claim;
 import dev.tallowpay.overload.Deadline;
 import io.netty.channel.Channel;
+import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that a peer opened to this node. */
 final class Incoming extends Connection {
+    private static final long PROCESS = new SecureRandom().nextLong() | 1;
+
     private final TurnLoop loop;
     private final RpcSettings settings;
     private final Handshake handshake;
@@ -74,7 +77,7 @@ final class Incoming extends Connection {
         pings++;
         previousPingAt = lastPingAt;
         lastPingAt = heardAt;
-        send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing()));
+        send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing(), PROCESS));
     }
 
     private void challenge(Frame.Hello first) {

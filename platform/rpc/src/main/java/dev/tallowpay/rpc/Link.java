@@ -32,6 +32,7 @@ final class Link {
     private @Nullable Outgoing current;
     private @Nullable Outgoing dialling;
     private @Nullable PeerClock clock;
+    private long process;
     private long dialledAt;
     private long missedAt;
     private boolean firstDial = true;
@@ -72,6 +73,12 @@ final class Link {
     @Nullable
     PeerClock clock() {
         return clock;
+    }
+
+    /** The same, if it is known to be this process's. Another at the same address may be on another machine. */
+    @Nullable
+    PeerClock clockOf(long answering) {
+        return answering != 0 && answering == process ? clock : null;
     }
 
     long madeAt() {
@@ -116,7 +123,7 @@ final class Link {
         Stream.of(current, dialling).filter(Objects::nonNull).toList().forEach(Connection::keysChanged);
     }
 
-    void established(Outgoing connection, PeerClock its) {
+    void established(Outgoing connection, PeerClock its, long answering) {
         if (currentSpeaks()) {
             // The peer was only paused, and the calls on the old connection are about to be answered.
             connection.close();
@@ -125,6 +132,7 @@ final class Link {
         Outgoing replaced = current;
         current = connection;
         clock = its;
+        process = answering;
         dialling = null;
         firstDial = false;
         if (replaced != null) {

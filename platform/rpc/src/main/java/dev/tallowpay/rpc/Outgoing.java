@@ -188,12 +188,12 @@ final class Outgoing extends Connection {
         standing = pong.standing();
         heartbeat.roundTrip(now - pong.pingSentAt());
         if (peerClock == null) {
-            PeerClock earlier = link.clock();
+            PeerClock earlier = link.clockOf(pong.process());
             if (earlier != null) {
                 earlier.checkOwnClock(pong.sentAt(), now);
             }
             peerClock = new PeerClock(loop.standstills(), pong.pingSentAt(), pong.sentAt(), now);
-            link.established(this, peerClock);
+            link.established(this, peerClock, pong.process());
         } else {
             peerClock.observe(pong.pingSentAt(), pong.sentAt(), pong.sentAt(), now);
         }

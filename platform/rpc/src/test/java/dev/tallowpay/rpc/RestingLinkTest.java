@@ -82,6 +82,24 @@ class RestingLinkTest {
         assertThat(dialled).hasSize(2);
     }
 
+    @Test
+    void aLaterClockOnANewConnectionShowsOurStandstillOnlyIfItIsTheSameProcess() {
+        long day = 86_400 * SECOND;
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos(), Standing.SERVING, 1));
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + day, Standing.SERVING, 2));
+        assertThat(loop.missedTimeSince(start)).isFalse();
+
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + 2 * day, Standing.SERVING, 2));
+        assertThat(loop.missedTimeSince(start)).isTrue();
+    }
+
+    private void reconnect(Frame.Pong first) {
+        link.closed(dialled.getLast());
+        Outgoing next = dial(link);
+        next.trust();
+        next.received(first);
+    }
+
     private Outgoing dial(Link from) {
         dialled.add(new Outgoing(
                 loop,
@@ -100,6 +118,6 @@ class RestingLinkTest {
     }
 
     private Frame.Pong pong() {
-        return new Frame.Pong(start, start, Standing.SERVING);
+        return new Frame.Pong(start, start, Standing.SERVING, 1);
     }
 }

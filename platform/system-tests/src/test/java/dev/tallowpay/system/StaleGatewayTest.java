@@ -5,6 +5,10 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +33,8 @@ class StaleGatewayTest extends CommandTest {
                 .toArray(List<?>[]::new));
         front.start(List.of(gateway));
 
-        Eventually.until("the gateway to use the new map", () -> front.logTail(gateway).contains("using map"));
+        Eventually.until(
+                "the gateway to use the new map", () -> front.logTail(gateway).contains("using map"));
     }
 
     private Path topology(int port, String pricingHost) throws IOException {

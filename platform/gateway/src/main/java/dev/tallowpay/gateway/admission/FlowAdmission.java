@@ -315,7 +315,10 @@ final class FlowAdmission implements Backlog.Outlet {
 
         private void refused(Cause cause) {
             noteRefusal(job.head().shard(), cause);
-            if (origin == Origin.ARRIVAL) {
+            if (cause == Cause.EXPIRED && !context.feedback().wasSentOn()) {
+                // This node will never send it, even if its deadline seems far off, as after a standstill of the clock.
+                refuse(job, cause);
+            } else if (origin == Origin.ARRIVAL) {
                 boolean late = CallContext.refuseByFor(job.arrivedAt()).expiredAt(clock.nanos());
                 boolean betterWait =
                         Backlog.closes(cause) || (late && context.feedback().wasSentOn());

@@ -129,20 +129,18 @@ public final class Checker {
     /** Recovering to 90% of next to nothing would prove nothing. */
     private Finding warmCheckouts() {
         Slice checkouts = tally.slice(warmCheckouts);
-        // What becomes of those that a fault catches under way is that fault's doing.
-        long judged = checkouts.requests - (run.warmUntilUs() < run.durationUs() ? checkouts.caughtAtTheEnd : 0);
-        double share = (double) checkouts.applied / Math.max(1, judged);
+        double share = (double) checkouts.applied / checkouts.requests;
         boolean held = share >= LEAST_WARM_APPLIED_SHARE;
         String diagnosis = String.format(
                 Locale.ROOT,
                 "%,d were declined and %,d got no good answer; a scenario about either needs 'expects_refusals: true'",
                 Math.max(0, checkouts.good.count() - checkouts.applied),
-                Math.max(0, judged - checkouts.good.count()));
+                checkouts.requests - checkouts.good.count());
         return Finding.of(
                 "warm_checkouts",
                 held,
                 "at least 99% of the checkouts before the first fault are applied",
-                String.format(Locale.ROOT, "%.2f%% of %,d", 100 * share, judged),
+                String.format(Locale.ROOT, "%.2f%% of %,d", 100 * share, checkouts.requests),
                 held ? List.of() : List.of(diagnosis));
     }
 

@@ -44,9 +44,6 @@ final class Slice {
         }
     }
 
-    /** A request that has waited for longer was in trouble before its window ended. */
-    private static final long UNDER_WAY_US = 250_000;
-
     final Choice choice;
     final Latencies good = new Latencies();
     final Latencies refusals = new Latencies();
@@ -58,10 +55,6 @@ final class Slice {
     long finished;
     long writes;
     long applied;
-
-    /** Writes that were not applied, and whose first attempt was under way as the last window ended. */
-    long caughtAtTheEnd;
-
     long attempts;
     long writeAttempts;
     long writeAttemptsInDoubt;
@@ -80,7 +73,6 @@ final class Slice {
         if (story.kind.write()) {
             writes++;
             applied += story.fate == Said.APPLIED ? 1 : 0;
-            caughtAtTheEnd += story.fate != Said.APPLIED && underWayAtTheEnd(story) ? 1 : 0;
             writeAttempts += story.request.getAttemptsCount();
         }
         for (Attempt attempt : story.request.getAttemptsList()) {
@@ -102,12 +94,6 @@ final class Slice {
         }
     }
 
-    private boolean underWayAtTheEnd(Story story) {
-        long endUs = choice.windows().getLast().toUs();
-        return endUs - story.plannedUs <= UNDER_WAY_US
-                && story.request.getAttemptsList().stream().allMatch(attempt -> story.endedUs(attempt) > endUs);
-    }
-
     void add(Slice other) {
         good.add(other.good);
         refusals.add(other.refusals);
@@ -119,7 +105,6 @@ final class Slice {
         finished += other.finished;
         writes += other.writes;
         applied += other.applied;
-        caughtAtTheEnd += other.caughtAtTheEnd;
         attempts += other.attempts;
         writeAttempts += other.writeAttempts;
         writeAttemptsInDoubt += other.writeAttemptsInDoubt;

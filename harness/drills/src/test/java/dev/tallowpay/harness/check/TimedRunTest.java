@@ -181,21 +181,6 @@ class TimedRunTest {
     }
 
     @Test
-    void checkoutsThatTheFaultCatchesUnderWayAreNotLostBeforeIt() throws IOException {
-        IntStream.range(0, 30).forEach(_ -> run.checkout(4.98, refused().setTookUs(30_000)));
-
-        assertThat(Planted.broken(play(20, outageUntil(9)))).doesNotContain("warm_checkouts");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4.98, 10000", "4.7, 400000"})
-    void thoseThatWereRefusedJustBeforeItOrWereLateAlreadyAre(double atS, long tookUs) throws IOException {
-        IntStream.range(0, 30).forEach(_ -> run.checkout(atS, refused().setTookUs(tookUs)));
-
-        assertThat(Planted.broken(play(20, outageUntil(9)))).contains("warm_checkouts");
-    }
-
-    @Test
     void aSlowRefusalCountsEvenIfItEndsAfterRecovery() throws IOException {
         Report report = play(20, atS -> {
             if (atS >= 8.9 && atS < 9) {

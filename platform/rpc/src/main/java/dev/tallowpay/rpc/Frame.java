@@ -43,7 +43,8 @@ sealed interface Frame {
             case Proof.TYPE -> new Proof(take(in, Handshake.NONCE_BYTES), rest(in));
             case Ping.TYPE -> Ping.read(in);
             case Reached.TYPE -> new Reached(landmark(in));
-            case Pong.TYPE -> new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()], in.hasRemaining() ? in.getLong() : 0);
+            case Pong.TYPE ->
+                new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()], in.hasRemaining() ? in.getLong() : 0);
             case Notice.TYPE -> new Notice(Standing.values()[in.get()]);
             case Request.TYPE -> Request.read(in);
             case Response.TYPE -> Response.read(in);
@@ -158,7 +159,11 @@ sealed interface Frame {
 
         @Override
         public void writeTo(ByteBuffer out) {
-            out.put(TYPE).putLong(pingSentAt).putLong(sentAt).put((byte) standing.ordinal()).putLong(process);
+            out.put(TYPE)
+                    .putLong(pingSentAt)
+                    .putLong(sentAt)
+                    .put((byte) standing.ordinal())
+                    .putLong(process);
         }
     }
 

@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.time.Duration;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,10 +31,20 @@ class StaleGatewayTest extends CommandTest {
         together(Stream.of("a", "p", "q")
                 .map(host -> List.of("apply", "--dir", dir.resolve(host), "--host", host, "--topology", moved))
                 .toArray(List<?>[]::new));
+        Cluster left = Cluster.open(dir.resolve("p"));
+        left.kill(left.localSlots());
         front.start(List.of(gateway));
 
-        Eventually.until(
-                "the gateway to use the new map", () -> front.logTail(gateway).contains("using map"));
+        HttpRequest read = HttpRequest.newBuilder(gateway.url().resolve("/v1/account"))
+                .header("Authorization", "Bearer " + front.token("shopper:ann", Duration.ofHours(1)))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            Eventually.until(
+                    "the gateway to serve",
+                    () -> http.sendAsync(read, BodyHandlers.discarding())
+                            .handle((answer, _) -> answer != null && answer.statusCode() == 200)
+                            .join());
+        }
     }
 
     private Path topology(int port, String pricingHost) throws IOException {

@@ -33,7 +33,7 @@ class OutlastedTest {
                 done.accept(new Reply.Answer(new byte[0]));
             }
         };
-        for (int i = 0; i < 2500; i++) {
+        for (long i = 0; i < 2500; i++) {
             long key = i + 1;
             bench.at(i * SECOND / 100, () -> checkOut(key));
         }

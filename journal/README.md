@@ -388,3 +388,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart of all gateways was taken for a handover](edge-restart-of-all-taken-for-handover.md)
 - [Gateways that were cut off while the pricing tier moved never learned the map](ops-silent-gateway-misses-the-map.md)
 - [A node that slept through a rotation blocked every later one](ops-paused-node-blocks-rotations.md)
+- [A gateway's standstill during a stall blocked its queue](core-standstill-blocks-gateway-queue.md)
+- [A node that came back on another machine looked like its callers' standstill](core-longer-uptime-drops-calls.md)

@@ -6,11 +6,9 @@
 
 | Cause | Runs | Now |
 |---|--:|---|
-| `warm_checkouts` counted checkouts that were under way as the first fault began. Of 440, it allows four to be lost, which is 18 ms of traffic. The hold left 3, 4 and 7 unapplied in three runs. | 1 | The checker was wrong, and is fixed. |
+| `warm_checkouts` counted checkouts that were under way as the first fault began. Of 440, it allows four to be lost, which is 18 ms of traffic. The hold left 3, 4 and 7 unapplied in three runs. | 1 | Not fixed. |
 | Refusals went on for over 10 s after the last fault, most likely by the gateway's hold. The seed has a burst at 23 s, where goodput was 90% even on four cores. A dip restarts the 10 s of proof, which voids the first fault's recovery. | 3 | Not seen since e28386d4, which sizes holds by their window. |
 | The p99 of refusals was 113 to 127 ms. The first run above had this too. | 3 | Not fixed. Not seen on four cores. |
 
-**Fix.** A checkout that had no answer as the first fault began, and was at most 250 ms old, counts only if it is applied. One that was refused before the fault, or had waited longer, counts as before. The test's limits, load and seed are unchanged.
-
-**Test.** `TimedRunTest.checkoutsThatTheFaultCatchesUnderWayAreNotLostBeforeIt` failed before. The case beside it holds the check to the rest.
-With both changes, each scenario passed three of three drills on four cores, and the worst second from 17 s on was at 97%. Two cores were not tried again.
+**Tried and undone.** The checker was made to leave out a checkout that had no answer as the first fault began, and was at most 250 ms old. Each scenario then passed three of three drills on four cores.
+A second reader found that less strict than the promise, which counts every checkout before the first fault. The test is as it was.

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that hears from no pricing node asks a ledger or a replica for the map, one each second (`MapSearch`). The other tiers are dialled by their callers, and so hear of it.
 
-**Test.** `StaleGatewayTest`, and the script.
+**Test.** `StaleGatewayTest`, and the script. The test first looked for a line in the log, which every start writes, and so passed without the fix.
 
 **Cost.** One short connection a second from each gateway while the whole pricing tier is silent. It needs a way from the gateways to a ledger or the store.

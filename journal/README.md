@@ -287,7 +287,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [apply does not start its own machine's nodes if they hold most replicas](seats-apply-does-not-start-own-stores.md)
 - [`apply` stopped live replicas, and called their data deletable](seats-apply-stops-other-hosts.md)
 - [`apply` reported success for a plan that was taken back](seats-cancelled-apply-reports-success.md)
-- [A copy that runs on other hosts is taken for the original](seats-copy-on-other-hosts.md)
+- [A copy that ran on other hosts was taken for the original](seats-copy-on-other-hosts.md)
 - [`apply` put nodes in service that their callers could not reach](apply-lists-unreachable-nodes.md)
 - [Votes on the map that are forgotten, or overruled](map-votes-forgotten-or-overruled.md)
 - [Killing each command at each of its steps](seats-commands-killed-at-each-step.md)

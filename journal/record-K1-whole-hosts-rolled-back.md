@@ -13,6 +13,7 @@
 | A third replica that has the writes | Yes | Nothing is lost. |
 | A third replica that was down meanwhile | Not of the writes. If the copies are from over 5 s before it went down, its [ages](record-K2-replace-trusts-old-disk.md) show two old disks, though not whether anything is missing. | Only `replace` asks it. |
 | A ledger or pricing node that passed the answers on, and has not restarted | Yes | The group stops, if it is within reach. |
+| The folder of one on another machine, though it has restarted | Yes | The group stops, by a [later fix](seats-copy-on-other-hosts.md). |
 | Only a gateway | Yes | Not asked: it has no link to the store. |
 | Nothing else | No | |
 

@@ -18,6 +18,7 @@ import dev.tallowpay.rpc.RpcNode;
 import dev.tallowpay.rpc.RpcSettings;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.StoreRole;
+import dev.tallowpay.store.folder.KeptRecollections;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -42,12 +43,14 @@ final class RunningNode {
     private final Role role;
     private final Health health;
     private final CallsInFlight calls;
+    private final KeptRecollections recollections;
 
-    private RunningNode(RpcNode rpc, Role role, Health health, CallsInFlight calls) {
+    private RunningNode(RpcNode rpc, Role role, Health health, CallsInFlight calls, KeptRecollections recollections) {
         this.rpc = rpc;
         this.role = role;
         this.health = health;
         this.calls = calls;
+        this.recollections = recollections;
     }
 
     static RunningNode start(NodeConfig config, Assembly assembly) throws IOException {
@@ -70,6 +73,11 @@ final class RunningNode {
                 config.retryShare(),
                 config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
+        KeptRecollections recollections =
+                new KeptRecollections(config.dataDir().resolveSibling("seats"), config.clusterId(), rpc);
+        if (config.tier() == Tier.LEDGER || config.tier() == Tier.PRICING) {
+            recollections.start(roster);
+        }
         membership.followRotations(rpc);
         // The exit drains the node, as a signal does.
         map.follow(rpc, System::exit);
@@ -110,7 +118,7 @@ final class RunningNode {
                 new InetSocketAddress(admin, config.posting().ports().admin()));
         BackgroundThreads.confine(config.tier());
         LOG.log(Level.INFO, "started as pid " + ProcessHandle.current().pid());
-        return new RunningNode(rpc, role, health, calls);
+        return new RunningNode(rpc, role, health, calls, recollections);
     }
 
     /** Reads the files that the tier needs here, and leaves only its start for the loop. */
@@ -158,6 +166,7 @@ final class RunningNode {
         });
         if (drained.completeOnTimeout(false, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS)
                 .join()) {
+            recollections.close();
             rpc.close();
             LOG.log(Level.INFO, "stopped");
         } else {

@@ -138,6 +138,24 @@ class StoreHostTest extends CommandTest {
         assertLossIsNamed();
     }
 
+    @Test
+    void aLedgersFolderBearsWitnessToWhatACopyOfTheStoresHasConfirmed() {
+        Path s = dir.resolve("s");
+        tallowpay("down", "--dir", s).ok();
+        copy(s, dir.resolve("trial"));
+        tallowpay("up", "--dir", dir.resolve("trial")).ok();
+        closeAKey();
+        tallowpay("down", "--dir", dir.resolve("g")).ok();
+        tallowpay("down", "--dir", dir.resolve("trial")).ok();
+
+        assertLossIsNamed();
+
+        tallowpay("accept-loss", "--dir", s, 0).ok();
+        tallowpay("down", "--dir", dir.resolve("g")).ok();
+        tallowpay("down", "--dir", s).ok();
+        upOnHosts("g", "s");
+    }
+
     private void closeAKey() {
         Cluster g = Cluster.open(dir.resolve("g"));
         try (ApiClient api = new ApiClient(g)) {

@@ -28,3 +28,14 @@ This time it was the release that missed the p99 of 50 ms, so that miss is proba
 | 33feaace | **fail**, **fail**, pass | 247,254, 242,841, 247,032 | 24.5, 23.0, 15.7 | 60.7, 61.3, 60.4 |
 
 No loss of capacity shows. Whether the slower refusals come from the fixes or from the higher rates is not known.
+
+**Which refusals are the slowest 1%.** Three runs on 5 cores of a busy machine, at set rates, with each history sorted by latency from about the stall on:
+
+| Checkouts a second | Refusal p99 (ms) | The slowest 1% |
+|--:|--:|---|
+| 21,000 | 8.6 | `stalled` and `retry_budget`, in the same mix as all refusals |
+| 36,400 | 10.8 | The same kinds, with twice the share of `retry_budget` |
+| 36,400, and overloaded before the fault | 48.6 | 88% `unread` |
+
+In each run most came in about ten bursts, one gateway at a time. No sign of a wait in an inner tier showed. In the third, the gateways' safepoints around the stall took 12 ms at most. A request is only `unread` after 25 ms in its
+socket, so the scenario fails whenever a hundredth of its refusals are. The likely cause is a gateway that is short of CPU for a moment, and no bug was found. The failures of 23 to 24 ms above were not reproduced.

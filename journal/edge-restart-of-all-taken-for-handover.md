@@ -1,6 +1,6 @@
 # A restart of all gateways was taken for a handover
 
-**Found by** an independent tester, as a lead.
+**Found** as an untested lead, and confirmed with the simulation.
 
 **How it showed.** In simulation, two gateways were away for 4 s and came back a second apart. Late copies then reached pricing at 1.55 times the usual rate. It was not run on real processes.
 

@@ -12,3 +12,5 @@
 
 **Runs.** **It did not show** in one run on 8 cores, with a capacity of 104,041 a second from one search: back in 0.1 s, and every answer from 10 s on was good.
 The control was not run.
+
+Nor did it show on 5 cores of a busy machine, at a set rate of 30,600 a second: back in 0.1 s.

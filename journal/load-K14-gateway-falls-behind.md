@@ -15,3 +15,6 @@ no bound.
 
 **Runs.** One run on 8 cores, with a capacity of 104,041 a second from one search: 86% of the attempts from the fault's fourth to its eighth second got no
 answer. The control was not run.
+
+A later run on 5 cores of a busy machine, at a set rate of 31,000 a second, also left 86% without an answer. Goodput was at 88% five seconds after the fault, and then fell again. That run cannot tell a lasting collapse from a full machine, since its p99 had reached
+219 ms before the fault.

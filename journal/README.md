@@ -372,6 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
 - [Gaps in the watermarks and the callers' word](store-watermark-gaps.md)
+- [A caller that missed `accept-loss` stops the group again](core-late-witness-revives-accepted-loss.md)
 - [A group that had lost history gave out its old prices](record-lost-history-sells-at-old-price.md)
 - [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)

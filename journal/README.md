@@ -391,3 +391,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that slept through a rotation blocked every later one](ops-paused-node-blocks-rotations.md)
 - [A gateway's standstill during a stall blocked its queue](core-standstill-blocks-gateway-queue.md)
 - [A node that came back on another machine looked like its callers' standstill](core-longer-uptime-drops-calls.md)
+- [Checkouts that wait for a price reach the ledger twice](edge-price-waiters-pass-the-bound.md)
+- [A waiting batch takes the room of closes](edge-waiters-take-the-room-of-closes.md)

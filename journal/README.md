@@ -393,3 +393,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that came back on another machine looked like its callers' standstill](core-longer-uptime-drops-calls.md)
 - [Checkouts that wait for a price reach the ledger twice](edge-price-waiters-pass-the-bound.md)
 - [A waiting batch takes the room of closes](edge-waiters-take-the-room-of-closes.md)
+- [A healthy, lightly used cluster refused a quarter of bursty checkouts](edge-light-bursts-are-held.md)
+- [Beside a dead machine, nginx uses up short deadlines](edge-nginx-spends-short-deadlines.md)
+- [`up` launches nothing while the cluster's folder is on a full disk](ops-up-fails-on-full-folder.md)

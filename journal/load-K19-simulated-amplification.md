@@ -37,3 +37,5 @@ test of their own:** 1.32x at capacity, and 1.201x on `thousand`.
 **Runs.** The worst windows are 1.329 for a delay in light traffic, 5.058 for a held link at 30 calls a second for each gateway, 1.313 for a delay of 25 s,
 1.291 when 8 of 12 gateways freeze in a stall, 1.216 for that stall alone, and 1.206 for a crash after a brownout. Without the faults each is 1.000. The first
 control only left out each case's last fault, and failed: that is how the last two were found. So one fault can be enough, and no case that needs three is kept.
+
+The second attempt at holds in light traffic was [undone as well](edge-light-bursts-are-held.md).

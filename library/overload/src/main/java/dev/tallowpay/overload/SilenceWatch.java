@@ -17,7 +17,7 @@ final class SilenceWatch {
     private static final long HABIT_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** Below this rate, or with fewer requests missing, a gap may be chance. */
-    static final double LEAST_RATE = 40;
+    private static final double LEAST_RATE = 40;
 
     private static final double LEAST_MISSING = 20;
 
@@ -25,7 +25,6 @@ final class SilenceWatch {
     private static final long ALIVE_NANOS = PAUSE_NANOS + SILENCE_NANOS / 2;
 
     private final RecentMix mix = new RecentMix();
-    private final int servers;
     private long aliveAt;
     private final UsualRate usual = new UsualRate();
     private long lastReadAt;
@@ -34,9 +33,7 @@ final class SilenceWatch {
     private long pauseEndedAt;
     private boolean resumed;
 
-    /** For one of so many servers that hold their total together. */
-    SilenceWatch(int servers, long now) {
-        this.servers = servers;
+    SilenceWatch(long now) {
         lastReadAt = now;
         aliveAt = now;
         gapEndedAt = now;
@@ -59,7 +56,7 @@ final class SilenceWatch {
             steadyAt = now;
         } else if ((arrivedAt - lastReadAt > SILENCE_NANOS || gap > PAUSE_NANOS)
                 && perSecond() * gap / 1e9 >= LEAST_MISSING) {
-            silence = steadyAtLeast(LEAST_RATE / servers) && !callersPaused(arrivedAt) ? gap : 0;
+            silence = watching() && !callersPaused(arrivedAt) ? gap : 0;
             gapEndedAt = now;
         } else if (now - gapEndedAt >= STEADY_NANOS) {
             steadyAt = now;
@@ -107,16 +104,9 @@ final class SilenceWatch {
         return resumed;
     }
 
-    /**
-     * Whether any pause of the traffic here is telling. Servers with less each notice only a gap in which many requests are
-     * missing, and only when it ends.
-     */
+    /** Whether a gap would now be taken for a silence. */
     boolean watching() {
-        return steadyAtLeast(LEAST_RATE);
-    }
-
-    private boolean steadyAtLeast(double leastPerSecond) {
-        return perSecond() >= leastPerSecond && lastReadAt - steadyAt < HABIT_NANOS;
+        return perSecond() >= LEAST_RATE && lastReadAt - steadyAt < HABIT_NANOS;
     }
 
     boolean silent(long now) {

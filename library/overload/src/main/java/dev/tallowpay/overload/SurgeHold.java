@@ -98,9 +98,7 @@ public final class SurgeHold {
         this.servers = 1 + otherServers;
         this.toOthers = toOthers;
         long now = clock.nanos();
-        // Among more servers, a lightly used one has so small a part of a window that chance would overflow its
-        // allowance.
-        watch = new SilenceWatch(servers == allServers ? servers : 1, now);
+        watch = new SilenceWatch(now);
         row = new RowTraffic(now);
         allowance = new Allowance((double) servers / allServers, now);
         cautiousUntil = now;

@@ -103,21 +103,6 @@ class AmplificationTest {
         assertThat(figures.finished()).isGreaterThan(0.9);
     }
 
-    /** Each gets under 40 calls a second, too few to watch by itself. */
-    @ParameterizedTest
-    @CsvSource({
-        "HOLD,8,8,0",
-        "HOLD,8,8,0.5",
-        "DROP,8,8,0",
-        "DROP,8,7,0",
-        "DROP,4,2,0",
-        "RESET,8,8,0.5",
-        "FREEZE,4,4,0.5"
-    })
-    void holdsWhenARowOfLightlyUsedGatewaysIsCutOff(Kind kind, int gateways, int hit, double foreignShare) {
-        withinBound(new Load(gateways, 35 * gateways, 30, foreignShare), List.of(new Mishap(kind, hit, 20, 28)), 1);
-    }
-
     @Test
     void holdsWhenGatewaysComeBackIntoTroubleAfterALongAbsence() {
         withinBound(

@@ -48,6 +48,11 @@ class OpenAmplificationTest {
                         List.of(new Mishap(FREEZE, 31, 10, 11)),
                         26),
                 argumentSet(
+                        "a cut of one row in light traffic",
+                        new Load(8, 280, 30, 0),
+                        List.of(new Mishap(DROP, 8, 20, 28)),
+                        1),
+                argumentSet(
                         "a crash in light traffic",
                         new Load(4, 136, 30, 0.5),
                         List.of(new Mishap(CRASH, 4, 20, 28)),

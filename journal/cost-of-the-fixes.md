@@ -39,3 +39,14 @@ No loss of capacity shows. Whether the slower refusals come from the fixes or fr
 
 In each run most came in about ten bursts, one gateway at a time. No sign of a wait in an inner tier showed. In the third, the gateways' safepoints around the stall took 12 ms at most. A request is only `unread` after 25 ms in its
 socket, so the scenario fails whenever a hundredth of its refusals are. The likely cause is a gateway that is short of CPU for a moment, and no bug was found. The failures of 23 to 24 ms above were not reproduced.
+
+## At the peak again
+
+`peak` on `compact` as above, on 9dd0aac1, which adds the callers as witnesses, the account of room and the wait for prices. All six runs passed, with all five promises.
+
+| Commit | p99 (ms) | CPU-µs a request | Checkouts lost to patience | Latency back after (s) | Refusal p99 before the stall (ms) |
+|---|---|---|---|---|---|
+| 391be1ff | 17.7, 39.7, 32.8 | 156.9, 154.7, 155.4 | 20, 336, 32 | 0.1, 0.1, 0.1 | 3, 4, 6 |
+| 9dd0aac1 | 18.4, 32.0, 29.9 | 155.2, 157.2, 152.6 | **3,296, 1,956, 7,373** | **9.0**, 0.1, **4.9** | **81**, 5, **127** |
+
+Each run of the fixes lost more shoppers to their patience than any of the release's, and sent more requests. The cause has not been looked for. 784bd1a3 did not show it.

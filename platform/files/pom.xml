@@ -9,4 +9,24 @@
   </parent>
   <artifactId>tallowpay-files</artifactId>
   <description>Syncing, copying and deleting folders, for the nodes and for the tools that run them.</description>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- Other modules' tests fill a small disk. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <!-- Maven looks for this jar even in a build that skips the tests. -->
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -171,7 +171,10 @@ record Folder(Path dir) {
         if (!topologyFileMeans(topology)) {
             write(topologyFile(), text);
         }
-        write(appliedTopology(), text);
+        // A full disk must not keep `up` from launching nodes.
+        if (!text(appliedTopology()).equals(Optional.of(text.strip()))) {
+            write(appliedTopology(), text);
+        }
     }
 
     private boolean topologyFileMeans(Topology topology) {

@@ -1,11 +1,10 @@
 package dev.tallowpay.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tallowpay.files.SmallDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,31 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs {@link #main} on a small file system of its own, mounted in a private namespace. */
 class FullFolderTest {
     private static final int DISK_BYTES = 1 << 20;
-    private static final String MOUNT = "mount -t tmpfs -o size=" + DISK_BYTES + " tmpfs \"$0\"";
 
     @Test
     void aNodeIsLaunchedAgainOnAFullDiskAndCanBeStopped(@TempDir Path disk) throws Exception {
-        Process probe = new ProcessBuilder("env", "unshare", "-rm", "sh", "-c", MOUNT, disk.toString()).start();
-        assumeTrue(
-                probe.waitFor() == 0 || System.getenv("TALLOWPAY_REQUIRE_TOOLS") != null,
-                "needs user namespaces, to mount a small file system");
-
-        Process run = new ProcessBuilder(
-                        "unshare",
-                        "-rm",
-                        "sh",
-                        "-c",
-                        MOUNT + " && exec \"$@\"",
-                        disk.toString(),
-                        ProcessHandle.current().info().command().orElseThrow(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        FullFolderTest.class.getName(),
-                        disk.toString())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(run.getInputStream().readAllBytes(), UTF_8);
-        assertThat(run.waitFor()).as(output).isZero();
+        new SmallDisk(disk, DISK_BYTES).run(FullFolderTest.class);
     }
 
     public static void main(String[] args) throws IOException {
@@ -60,6 +38,8 @@ class FullFolderTest {
             assertThatThrownBy(() -> Files.write(Path.of(args[0], "ballast"), new byte[DISK_BYTES]))
                     .hasMessageContaining("No space left");
 
+            // As `up` does first.
+            Cluster.init(cluster.dir(), Cluster.wantedTopology(cluster.dir()));
             cluster.start(List.of(store));
 
             long second = cluster.pid(store).orElseThrow();

@@ -7,12 +7,11 @@ import static dev.tallowpay.store.state.Build.page;
 import static dev.tallowpay.store.state.Build.text;
 import static dev.tallowpay.store.state.Build.total;
 import static dev.tallowpay.store.state.Build.transaction;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.files.SmallDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,34 +25,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@link #main} on a small file system of its own, mounted in a private namespace. */
 class FullDiskTest {
-    private static final String MOUNT = "mount -t tmpfs -o size=400m tmpfs \"$0\"";
     private static final ByteString ENTRY = text("x".repeat(4000));
 
     @Test
     void aFullDiskPausesTheStoreWhichLosesNothingAndResumesByItself(@TempDir Path folder) throws Exception {
-        Process probe = new ProcessBuilder("env", "unshare", "-rm", "sh", "-c", MOUNT, folder.toString()).start();
-        assumeTrue(
-                probe.waitFor() == 0 || System.getenv("TALLOWPAY_REQUIRE_TOOLS") != null,
-                "needs user namespaces, to mount a small file system");
-
-        Process run = new ProcessBuilder(
-                        "unshare",
-                        "-rm",
-                        "sh",
-                        "-c",
-                        MOUNT + " && exec \"$@\"",
-                        folder.toString(),
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx256m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        FullDiskTest.class.getName(),
-                        folder.toString())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(run.getInputStream().readAllBytes(), UTF_8);
-        assertThat(run.waitFor()).as(output).isZero();
-        assertThat(output).contains("No space left");
+        assertThat(new SmallDisk(folder, 400 << 20).run(FullDiskTest.class)).contains("No space left");
     }
 
     public static void main(String[] args) throws IOException {

@@ -10,4 +10,4 @@
 
 **Test.** `CensusTest.aNodeIsNotReadyUnderANewNameOfItsAddressWhileItsOldProcessAnswers`, which failed without the comparison, and the script.
 
-**Cost.** None. The tester also saw `apply` exit 2, with nothing changed, if the renamed host's is the first: it finds the ports in use. That was left; begin on another host. `harness/finds/ops-renamed-host-cannot-apply-first/run` shows it.
+**Cost.** None. The tester also saw `apply` exit 2, with nothing changed, if the renamed host's is the first: it finds the ports in use. That was [fixed later](ops-renamed-host-cannot-apply-first.md).

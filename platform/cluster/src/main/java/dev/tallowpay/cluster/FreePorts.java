@@ -1,9 +1,11 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Posting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -33,6 +35,17 @@ public final class FreePorts implements AutoCloseable {
             }
             return used.last() + 1;
         };
+    }
+
+    /** Whether a node follows itself at one address, however that is spelt, so that it may be holding the ports now. */
+    public static boolean handsOver(Posting from, Posting to) {
+        try {
+            return from.isSameNodeAs(to)
+                    && (from.address().equals(to.address())
+                            || InetAddress.getByName(from.address()).equals(InetAddress.getByName(to.address())));
+        } catch (UnknownHostException e) {
+            return false;
+        }
     }
 
     /** Throws unless this machine could start the node. */

@@ -16,6 +16,24 @@ import org.junit.jupiter.api.Test;
 /** Machines that come, go and are lost. Each host has a folder of its own and a loopback address. */
 class HostsTest extends CommandTest {
     @Test
+    void aHostThatIsGivenItsDnsNameAppliesThatItself() throws IOException {
+        Path d = dir.resolve("d");
+        String shape = """
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                  app: {address: ADDRESS, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
+                """.formatted(freeBasePort());
+        Path before = Files.writeString(dir.resolve("before.yaml"), shape.replace("ADDRESS", "127.0.0.1"));
+        Path after = Files.writeString(dir.resolve("after.yaml"), shape.replace("ADDRESS", "localhost"));
+        try (TestCluster cluster = TestCluster.up(d, before.toString())) {
+            tallowpay("apply", "--dir", d, "--topology", after).ok();
+
+            cluster.control().reload();
+            assertThat(cluster.control().slot("gateway-0").host().address()).isEqualTo("localhost");
+            assertThat(cluster.control().localSlots()).allMatch(cluster.control()::runs);
+        }
+    }
+
+    @Test
     void aHostTakesOverFromAnotherUnderLoad() throws IOException {
         Path c = dir.resolve("c");
         Path d = dir.resolve("d");

@@ -122,9 +122,7 @@ public final class Reshaping {
         Limits.checkSeats(map, planned);
         planned.arrivals().stream()
                 .filter(node -> cluster.isLocal(node)
-                        && map.postings().stream()
-                                .noneMatch(other -> other.isSameNodeAs(node)
-                                        && other.address().equals(node.address())))
+                        && map.postings().stream().noneMatch(other -> FreePorts.handsOver(other, node)))
                 .map(cluster::slot)
                 .forEach(FreePorts::requireFor);
         return planned;

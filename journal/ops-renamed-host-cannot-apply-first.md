@@ -1,0 +1,13 @@
+# A host that was given its DNS name could not run `apply` first
+
+**Found by** an independent tester, with [a worse bug](ops-apply-of-dns-names-stops-tiers.md).
+
+**How it showed.** `apply` exited 2 with "Address already in use", and changed nothing.
+
+**Cause.** Before it plans, `apply` tries the ports of each node that is to start here, unless the node is at that address already. It compared the addresses as text, and so met the node's own process.
+
+**Fix.** It also compares what they resolve to (`FreePorts.handsOver`).
+
+**Tests.** `HostsTest.aHostThatIsGivenItsDnsNameAppliesThatItself` failed before. The script holds, and now also requires exit 0 and a checkout.
+
+**Cost.** A look-up of both names, for a node whose address changes.

@@ -17,9 +17,15 @@ import java.util.stream.Stream;
  * the cluster's folder goes back to an old copy. They are only evidence: a host that cannot keep them votes without.
  */
 record VoteReceipts(MapFolder maps) {
+    /** A folder that has no host's name, such as the copy that was handed out, may have voted as any. */
     List<Path> list() {
-        try (Stream<Path> files = Files.list(dir())) {
-            return files.toList();
+        try {
+            Path all = ofAllHosts();
+            Path own = dir();
+            List<Path> dirs = own.equals(all) ? entries(all) : List.of(own);
+            return Stream.concat(Stream.of(all), dirs.stream())
+                    .flatMap(dir -> entries(dir).stream())
+                    .toList();
         } catch (IOException none) {
             return List.of();
         }
@@ -40,8 +46,22 @@ record VoteReceipts(MapFolder maps) {
         }
     }
 
-    /** A copy of the folder elsewhere has votes of its own, and so has another cluster that takes its place. */
+    private static List<Path> entries(Path dir) {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.toList();
+        } catch (IOException none) {
+            return List.of();
+        }
+    }
+
+    /** Hosts may share a home folder, and each have the cluster at the same path. */
     private Path dir() throws IOException {
+        Path host = maps.dir().resolveSibling("run").resolve("host");
+        return Files.exists(host) ? ofAllHosts().resolve(Sha256.of(host)) : ofAllHosts();
+    }
+
+    /** A copy of the folder elsewhere has votes of its own, and so has another cluster that takes its place. */
+    private Path ofAllHosts() throws IOException {
         Path real = maps.dir().toRealPath();
         String voter = Files.readString(maps.dir().resolveSibling("cluster.id")).strip() + " " + real;
         return UserState.dir().resolve("votes").resolve(Sha256.of(voter.getBytes(UTF_8)));

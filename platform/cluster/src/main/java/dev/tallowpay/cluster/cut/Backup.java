@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Copies one cut of a running cluster, from whichever hosts have it, into a folder on this machine. */
@@ -55,37 +56,52 @@ public final class Backup {
 
     public static Result take(Cluster cluster, Path out) throws IOException {
         try (BackupFolder folder = BackupFolder.forWriting(out, cluster.id())) {
-            AtomicLong fetchedBytes = new AtomicLong();
-            Path place = out.toAbsolutePath().normalize();
-            Optional<String> unnoted = KnownBackups.add(cluster, place);
-            List<Contents.Shard> last = lastShards(folder);
-            Set<String> lastSources = last.stream().map(Contents.Shard::source).collect(Collectors.toSet());
-            return Cuts.with(cluster, lastSources, cut -> {
-                requireNoOlder(cut, last, out);
-                // The map as it was read before this cut, so that it never has a slot further on than the data.
-                Blueprint blueprint = Blueprint.of(cluster);
-                Backup backup = new Backup(cut, folder.blobs(), fetchedBytes);
-                Contents contents = new Contents(
-                        Contents.VERSION,
-                        cut.id(),
-                        cut.began().toString(),
-                        blueprint,
-                        Shards.each(cut.shards(), backup::copy),
-                        new Contents.Places(
-                                cluster.id(), cluster.dir().toString(), KeyNote.authorOf(cluster), place.toString()));
-                backup.requireSameHistory(contents.shards(), last, out);
-                // A key may have been retired during the copy.
-                boolean keysFit = KeyNews.enclose(cluster, place);
-                folder.commit(contents.with(TokenKeyFiles.of(cluster)));
-                if (!keysFit) {
-                    throw new ClusterException(
-                            ("%s has all the data, but this host lacks the token key that the gateways use, so a restore would"
-                                            + " refuse their tokens. Copy the token.key files of a gateway's host to %s, or run 'backup' there")
-                                    .formatted(out, cluster.dir()));
+            try {
+                return takeInto(folder, cluster, out);
+            } catch (IOException | RuntimeException e) {
+                // The disk may be full, and then has no room for word of a retired key either.
+                try {
+                    folder.freeUnfinished(Set.of());
+                } catch (IOException notFreed) {
+                    e.addSuppressed(notFreed);
                 }
-                return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held(), unnoted);
-            });
+                throw e;
+            }
         }
+    }
+
+    private static Result takeInto(BackupFolder folder, Cluster cluster, Path out) throws IOException {
+        AtomicLong fetchedBytes = new AtomicLong();
+        Path place = out.toAbsolutePath().normalize();
+        Optional<String> unnoted = KnownBackups.add(cluster, place);
+        List<Contents.Shard> last = lastShards(folder);
+        Set<String> lastSources = last.stream().map(Contents.Shard::source).collect(Collectors.toSet());
+        return Cuts.with(cluster, lastSources, cut -> {
+            requireNoOlder(cut, last, out);
+            // The map as it was read before this cut, so that it never has a slot further on than the data.
+            Blueprint blueprint = Blueprint.of(cluster);
+            folder.freeUnfinished(origins(cut));
+            Backup backup = new Backup(cut, folder.blobs(), fetchedBytes);
+            Contents contents = new Contents(
+                    Contents.VERSION,
+                    cut.id(),
+                    cut.began().toString(),
+                    blueprint,
+                    Shards.each(cut.shards(), backup::copy),
+                    new Contents.Places(
+                            cluster.id(), cluster.dir().toString(), KeyNote.authorOf(cluster), place.toString()));
+            backup.requireSameHistory(contents.shards(), last, out);
+            // A key may have been retired during the copy.
+            boolean keysFit = KeyNews.enclose(cluster, place);
+            folder.commit(contents.with(TokenKeyFiles.of(cluster)));
+            if (!keysFit) {
+                throw new ClusterException(
+                        ("%s has all the data, but this host lacks the token key that the gateways use, so a restore would"
+                                        + " refuse their tokens. Copy the token.key files of a gateway's host to %s, or run 'backup' there")
+                                .formatted(out, cluster.dir()));
+            }
+            return new Result(cut.began(), contents.bytes(), fetchedBytes.get(), cut.held(), unnoted);
+        });
     }
 
     private static List<Contents.Shard> lastShards(BackupFolder folder) {
@@ -137,8 +153,7 @@ public final class Backup {
         String source = cut.source(shard).name();
         List<Contents.Item> items = new ArrayList<>();
         for (PinnedFile file : cut.pin(shard).getFilesList()) {
-            String identity = "%s %s %d %d".formatted(source, file.getName(), file.getBytes(), file.getModifiedNanos());
-            String origin = Sha256.of(identity.getBytes(UTF_8)).substring(0, ORIGIN_DIGITS);
+            String origin = origin(source, file);
             String blob = present.get(origin);
             // Reading it again costs the cluster nothing, and keeps rot from living on in every later backup.
             if (blob == null || !blobs.intact(blob)) {
@@ -147,6 +162,19 @@ public final class Backup {
             items.add(new Contents.Item(file.getName(), file.getBytes(), blob));
         }
         return new Contents.Shard(source, cut.pin(shard).getIndex(), items);
+    }
+
+    private static Set<String> origins(Cut cut) {
+        return IntStream.range(0, cut.shards())
+                .boxed()
+                .flatMap(shard -> cut.pin(shard).getFilesList().stream()
+                        .map(file -> origin(cut.source(shard).name(), file)))
+                .collect(Collectors.toSet());
+    }
+
+    private static String origin(String source, PinnedFile file) {
+        String identity = "%s %s %d %d".formatted(source, file.getName(), file.getBytes(), file.getModifiedNanos());
+        return Sha256.of(identity.getBytes(UTF_8)).substring(0, ORIGIN_DIGITS);
     }
 
     private String fetch(int shard, PinnedFile file, String origin) throws IOException {

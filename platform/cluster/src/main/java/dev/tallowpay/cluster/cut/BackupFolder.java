@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -129,7 +132,25 @@ final class BackupFolder implements AutoCloseable {
         Folders.sync(blobs().dir());
         Folders.replace(dir.resolve(CONTENTS), (sealed.toPrettyString() + "\n").getBytes(UTF_8));
         Privacy.close(dir.resolve(CONTENTS));
-        blobs().keepOnly(contents.allFiles());
+        blobs().keepOnly(contents.allFiles(), Set.of());
+    }
+
+    /**
+     * Deletes what unfinished backups have fetched, except from these origins. If the list of contents cannot be read,
+     * nothing says which blobs those are, and all stay.
+     */
+    void freeUnfinished(Set<String> origins) throws IOException {
+        List<Contents.Item> needed;
+        try {
+            needed = contents().allFiles();
+        } catch (NoSuchFileException none) {
+            needed = List.of();
+        } catch (IOException damaged) {
+            return;
+        }
+        // A power cut must not bring back an earlier list.
+        Folders.sync(dir);
+        blobs().keepOnly(needed, origins);
     }
 
     @Override

@@ -25,7 +25,7 @@ record Blobs(Path dir) {
     Map<String, String> byOrigin() throws IOException {
         return names().stream()
                 .filter(name -> name.matches("\\p{XDigit}+\\.\\p{XDigit}{64}"))
-                .collect(Collectors.toMap(name -> name.substring(0, name.indexOf('.')), name -> name, (one, _) -> one));
+                .collect(Collectors.toMap(Blobs::originOf, name -> name, (one, _) -> one));
     }
 
     boolean intact(String blob) throws IOException {
@@ -61,13 +61,18 @@ record Blobs(Path dir) {
         Folders.sync(copy);
     }
 
-    void keepOnly(Collection<Contents.Item> items) throws IOException {
+    /** It also keeps the finished blobs that have one of these origins. */
+    void keepOnly(Collection<Contents.Item> items, Set<String> origins) throws IOException {
         Set<String> needed = items.stream().map(Contents.Item::blob).collect(Collectors.toSet());
         for (String name : names()) {
-            if (!needed.contains(name)) {
+            if (!needed.contains(name) && !origins.contains(originOf(name))) {
                 Files.delete(dir.resolve(name));
             }
         }
+    }
+
+    private static String originOf(String name) {
+        return name.split("\\.", -1)[0];
     }
 
     private static boolean matches(Path file, String blob) throws IOException {

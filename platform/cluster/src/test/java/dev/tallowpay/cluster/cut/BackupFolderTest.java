@@ -7,10 +7,29 @@ import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFolderTest {
+    @Test
+    void whatAKilledBackupLeftIsFreedUnlessTheNextNeedsItOrTheListIsDamaged(@TempDir Path dir) throws IOException {
+        try (BackupFolder folder = BackupFolder.forWriting(dir, "c")) {
+            Blobs blobs = folder.blobs();
+            String needed = blobs.finish(blobs.draft("aa", "1.sst"), "aa");
+            blobs.finish(blobs.draft("bb", "2.sst"), "bb");
+            blobs.draft("cc", "3.sst");
+
+            Files.writeString(dir.resolve("backup.json"), "{");
+            folder.freeUnfinished(Set.of());
+            assertThat(blobs.dir().toFile().list()).hasSize(3);
+
+            Files.delete(dir.resolve("backup.json"));
+            folder.freeUnfinished(Set.of("aa", "cc"));
+            assertThat(blobs.dir().toFile().list()).containsExactly(needed);
+        }
+    }
+
     @Test
     void aGenerationMadeWithHardLinksIsLockedByItself(@TempDir Path dir) throws IOException {
         Path latest = dir.resolve("latest");

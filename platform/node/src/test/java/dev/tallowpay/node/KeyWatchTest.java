@@ -7,6 +7,7 @@ import dev.tallowpay.files.RotatingKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,5 +29,18 @@ class KeyWatchTest {
         watch.reload(_ -> {});
         assertThat(watch.get()).containsExactly(NEW);
         assertThat(watch.prints().current()).isEqualTo(RotatingKey.fingerprint(NEW));
+    }
+
+    @Test
+    void aDisownedKeyDoesNotComeBackAsTheNextOne(@TempDir Path dir) throws IOException {
+        var files = new RotatingKey(Files.write(dir.resolve("token.key"), NEW));
+        Files.write(files.previous(), OLD);
+        var watch = new KeyWatch(files, List::of);
+        watch.disown(RotatingKey.fingerprint(OLD));
+
+        Files.move(files.previous(), files.next());
+        watch.reload(_ -> {});
+
+        assertThat(watch.get()).containsExactly(NEW);
     }
 }

@@ -395,4 +395,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A waiting batch takes the room of closes](edge-waiters-take-the-room-of-closes.md)
 - [A healthy, lightly used cluster refused a quarter of bursty checkouts](edge-light-bursts-are-held.md)
 - [Beside a dead machine, nginx uses up short deadlines](edge-nginx-spends-short-deadlines.md)
-- [`up` launches nothing while the cluster's folder is on a full disk](ops-up-fails-on-full-folder.md)
+- [`up` launched nothing while the cluster's folder was on a full disk](ops-up-fails-on-full-folder.md)
+- [A host that was given its DNS name could not run `apply` first](ops-renamed-host-cannot-apply-first.md)
+- [A clone with its original's id and network cards replaced the key in its backups](seats-twin-poisons-backups.md)
+- [A failed backup kept the files that it had fetched](backup-failure-frees-nothing.md)
+- [Hosts that share a home folder took each other's votes for their own](map-shared-home-mixes-receipts.md)

@@ -12,4 +12,4 @@ A second list of servers that shuns the failed ones was rejected: whoever edits 
 
 **Test.** `BalancerRulesTest.afterASilentMachineARoundGoesOnToAnotherAndCountsTheWait`, `AttemptTest.addsWhatAProxyMayYetSpend`, and the script.
 
-**Cost.** A request that meets a dead machine loses up to 0.55 s more of its deadline than it has used, so one with a deadline of a second expires. With most machines dead, a request can still run out of time or rounds.
+**Cost.** A request that met a dead machine lost up to 0.55 s more of its deadline than it had used, until [a later fix](edge-nginx-spends-short-deadlines.md), which also renamed the first test. With most machines dead, a request can still run out of time or rounds.

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallowpay.files.Folders;
 import java.io.BufferedReader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -47,12 +48,17 @@ class BalancerRulesTest {
 
     private final List<HttpServer> servers = new ArrayList<>();
 
+    private final List<Closeable> sockets = new ArrayList<>();
+
     @TempDir
     Path dir;
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         servers.forEach(server -> server.stop(0));
+        for (Closeable socket : sockets) {
+            socket.close();
+        }
     }
 
     @Test
@@ -123,26 +129,32 @@ class BalancerRulesTest {
         }
     }
 
-    @Test
-    void afterASilentMachineARoundGoesOnToAnotherAndCountsTheWait() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"1, 0.100", "3, 0.550"})
+    void afterSilentMachinesARoundGoesOnToAnotherAndCountsTheWait(int machines, double ahead) throws Exception {
         var spent = new CopyOnWriteArrayList<String>();
-        String living = gateway(exchange -> {
+        List<String> gateways = new ArrayList<>(List.of(gateway(exchange -> {
             spent.add(exchange.getRequestHeaders().getFirst("Spent-Seconds"));
             answering(201, "applied").handle(exchange);
-        });
-        // Once its queue of two is full, it drops every SYN.
-        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
-                var _ = new Socket(silent.getInetAddress(), silent.getLocalPort());
-                Nginx nginx = Nginx.start(dir, List.of(living, "127.0.0.1:" + silent.getLocalPort()))) {
-            // A quarter of the keys draw it twice. Their copy then comes after a second, with the second round's
-            // headers.
+        })));
+        for (int i = 0; i < machines; i++) {
+            gateways.add(silent());
+        }
+        try (Nginx nginx = Nginx.start(dir, gateways)) {
+            // The copy of a key that draws a silent machine again comes late, with the headers of its round's start.
             boolean walkedOn = false;
             for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
                 long start = System.nanoTime();
-                assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
-                walkedOn = System.nanoTime() - start > 990_000_000
-                        && spent.getLast().matches("0\\.\\d+\\+0\\.550");
+                List<String> outcomes = outcomes(nginx.url(), "k" + key);
+                double took = (System.nanoTime() - start) / 1e9;
+                if (machines > 1 && outcomes.equals(List.of("unknown"))) {
+                    continue; // One key in 300 runs out of rounds.
+                }
+                assertThat(outcomes).containsExactly("applied");
+                String[] sum = spent.getLast().split("\\+", -1);
+                walkedOn = sum.length == 2
+                        && Double.parseDouble(sum[1]) == ahead
+                        && took > Double.parseDouble(sum[0]) + ahead - 0.055;
             }
 
             assertThat(walkedOn).isTrue();
@@ -250,6 +262,15 @@ class BalancerRulesTest {
         servers.add(server);
         server.start();
         return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    /** Once its queue of two is full, it drops every SYN. */
+    private String silent() throws IOException {
+        var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        sockets.add(port);
+        sockets.add(new Socket(port.getInetAddress(), port.getLocalPort()));
+        sockets.add(new Socket(port.getInetAddress(), port.getLocalPort()));
+        return "127.0.0.1:" + port.getLocalPort();
     }
 
     /** A port that this test holds, so that nobody else can listen on all its addresses. */

@@ -6,8 +6,8 @@ import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.WakefulClock;
 import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -32,8 +32,6 @@ final class DoorInterceptor implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        MethodDescriptor<Q, A> method = call.getMethodDescriptor();
-
         QueueTimer timer = QueueTimer.of(headers);
         if (timer == null) {
             String why =
@@ -41,6 +39,16 @@ final class DoorInterceptor implements ServerInterceptor {
             call.close(Status.INTERNAL.withDescription(why), new Metadata());
             return new ServerCall.Listener<>() {};
         }
+        if (timer.inAnothersContext()) {
+            // Sheds that call's deadline and cancellation.
+            return Contexts.interceptCall(
+                    Context.current().fork(), call, headers, (same, its) -> guard(same, its, next, timer));
+        }
+        return guard(call, headers, next, timer);
+    }
+
+    private <Q, A> ServerCall.Listener<Q> guard(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next, QueueTimer timer) {
         Request request;
         try {
             request = read(headers, timer);
@@ -49,7 +57,8 @@ final class DoorInterceptor implements ServerInterceptor {
             return new ServerCall.Listener<>() {};
         }
         Door door = doors.computeIfAbsent(
-                method.getFullMethodName(), name -> new Door(position, WakefulClock.SHARED, meters, name));
+                call.getMethodDescriptor().getFullMethodName(),
+                name -> new Door(position, WakefulClock.SHARED, meters, name));
         return new GuardedServerCall<>(call, door, request, timer).start(next, headers);
     }
 
@@ -57,7 +66,7 @@ final class DoorInterceptor implements ServerInterceptor {
         long arrivedAt = timer.arrivedAt();
         io.grpc.Deadline inContext = Context.current().getDeadline();
         // A context that an interceptor forked, to let its handler finish, still has the timer.
-        io.grpc.Deadline deadline = QueueTimer.inContext() || inContext != null ? inContext : timer.deadline();
+        io.grpc.Deadline deadline = timer.inContext() || inContext != null ? inContext : timer.deadline();
         long budgetNanos = deadline == null
                 ? Request.UNBOUNDED
                 : deadline.timeRemaining(TimeUnit.NANOSECONDS) + (System.nanoTime() - arrivedAt);

@@ -39,11 +39,16 @@ final class QueueTimer extends ServerStreamTracer {
 
     /** The timer of the call that is starting, or null if it has closed or nothing of it is left to know it by. */
     static @Nullable QueueTimer of(Metadata headers) {
-        return inContext() ? CURRENT.get() : OPEN.get(headers);
+        return OPEN.getOrDefault(headers, CURRENT.get());
     }
 
-    static boolean inContext() {
-        return CURRENT.get() != null;
+    boolean inContext() {
+        return equals(CURRENT.get());
+    }
+
+    /** An interceptor that queues calls may start this one where another ends. */
+    boolean inAnothersContext() {
+        return CURRENT.get() != null && !inContext();
     }
 
     /** Runs on the executor and in the call's context, before any interceptor. */

@@ -526,6 +526,33 @@ class GrpcGuardTest {
         assertThat(ask(open(InProcessChannelBuilder.forName(server)))).isEqualTo("bound");
     }
 
+    /** So does an interceptor that queues calls, and starts the next one where the last one ends. */
+    @Test
+    void aCallThatIsStartedInAnothersContextKeepsItsOwnTime() throws IOException {
+        var first = new AtomicReference<Context>();
+        var inTheFirsts = new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                first.compareAndSet(null, Context.current());
+                return Contexts.interceptCall(first.get(), call, headers, next);
+            }
+        };
+        String server = serve(
+                builder -> GrpcGuard.server(builder, Position.INNER).intercept(inTheFirsts),
+                (question, reply) -> answer(
+                        reply,
+                        Objects.requireNonNull(Errand.current())
+                                        .timeLeft()
+                                        .orElseThrow()
+                                        .toMinutes() + " minutes"));
+        Channel channel = open(InProcessChannelBuilder.forName(server));
+        CallOptions patient = CallOptions.DEFAULT.withDeadlineAfter(630, TimeUnit.SECONDS);
+
+        assertThat(ClientCalls.blockingUnaryCall(channel, ASK, patient, "?")).isEqualTo("10 minutes");
+        assertThat(ask(channel)).isEqualTo("0 minutes");
+    }
+
     @Test
     void aHandlerThatThrowsAnErrorGivesItsPlaceBack() throws IOException {
         var inFlight = new InFlight();

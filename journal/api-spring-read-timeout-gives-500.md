@@ -10,4 +10,4 @@
 
 **Test.** `GuardedHttpClientTest.aFrameworksTimeoutIsTroubleOnlyAfterItCancelledAGuardedCall`, which failed with the old way of finding trouble. The script has 0 of 20.
 
-**Cost.** None. Spring does not tell the client its timeout, so no `Deadline-Ms` goes down for it. If it falls while the body is read, Spring closes the stream instead; that case is not covered.
+**Cost.** None. Spring does not tell the client its timeout, so no `Deadline-Ms` goes down for it. If it falls while the body is read, Spring closes the stream instead; that case has [its own fix](api-spring-timeout-in-body-gives-500.md).

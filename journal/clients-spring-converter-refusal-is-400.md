@@ -12,4 +12,4 @@
 
 **Cost.** The request's attributes are searched on each 400.
 
-**Still open: forms.** There Spring keeps the exception inside a `BindingResult`, which only its own classes can open, and the filter does not depend on Spring. No fix was tried. `harness/finds/clients-spring-form-refusal-is-400/run` shows it.
+[Forms](clients-spring-form-refusal-is-400.md) needed a fix of their own.

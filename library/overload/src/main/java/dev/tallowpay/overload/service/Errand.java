@@ -22,6 +22,7 @@ public final class Errand {
     private volatile boolean marking = true;
     private volatile Reach reach = () -> () -> true;
     private volatile @Nullable Class<? extends Throwable> ownTimeout;
+    private volatile boolean lostCall;
     private long queuedBelowNanos;
     private double retryShare = 1;
 
@@ -91,6 +92,19 @@ public final class Errand {
         return told == null && kind != null && UnansweredException.firstCause(kind, thrown) != null
                 ? Trouble.EXPIRED
                 : told;
+    }
+
+    /** Set when a call below gets no answer, and cleared when the handler goes on to another. */
+    void lostCall(boolean lost) {
+        lostCall = lost;
+    }
+
+    @Nullable
+    Trouble latestTrouble() {
+        if (!lostCall) {
+            return null;
+        }
+        return timeLeft().filter(Duration::isZero).isPresent() ? Trouble.EXPIRED : Trouble.UNAVAILABLE;
     }
 
     /** Whether calls below are marked as retries. */

@@ -39,26 +39,35 @@ public final class Route {
      */
     public Trip leave(@Nullable Errand errand) throws UnansweredException {
         if (errand != null && errand.timeLeft().filter(Duration::isZero).isPresent()) {
-            throw refusal(Trouble.EXPIRED, "the deadline has passed");
+            throw refusal(errand, Trouble.EXPIRED, "the deadline has passed");
         }
         Admission admission = gate.enter(Claim.ANONYMOUS, errand != null && errand.probe());
         if (admission instanceof Gate.Permit permit) {
             counts.admitted(errand != null && errand.repeats());
+            note(errand, false);
             return new Trip(errand, permit);
         }
         Trouble trouble = Trouble.of(admission);
-        throw refusal(trouble, trouble == Trouble.OVERLOADED ? "it is overloaded" : "it is stalled");
+        throw refusal(errand, trouble, trouble == Trouble.OVERLOADED ? "it is overloaded" : "it is stalled");
     }
 
-    private UnansweredException refusal(Trouble trouble, String why) {
+    private UnansweredException refusal(@Nullable Errand errand, Trouble trouble, String why) {
+        note(errand, true);
         counts.refused(trouble);
         return new UnansweredException(trouble, name + " was not called: " + why, null);
+    }
+
+    private static void note(@Nullable Errand errand, boolean lost) {
+        if (errand != null) {
+            errand.lostCall(lost);
+        }
     }
 
     /** One call on the route. Report how it ends; only the first report counts. */
     public final class Trip {
         private final @Nullable Errand errand;
         private final Gate.Permit permit;
+        private volatile boolean reported;
 
         private Trip(@Nullable Errand errand, Gate.Permit permit) {
             this.errand = errand;
@@ -86,6 +95,7 @@ public final class Route {
             if (errand != null) {
                 errand.report(queuedNanos, Fields.share(fields.apply(Fields.RETRY_SHARE)));
             }
+            report(trouble != null);
             if (trouble == Trouble.OVERLOADED) {
                 permit.shed();
             } else if (trouble != null) {
@@ -100,6 +110,7 @@ public final class Route {
 
         /** The call is a stream, whose length says nothing of load: it gives its place in the limit back now. */
         public void leaveTheLimit() {
+            report(false);
             permit.shed();
         }
 
@@ -113,9 +124,22 @@ public final class Route {
             }
         }
 
+        /** The peer's answer never came whole. This counts after a reply too, though not against the peer's limit. */
+        public void brokeOff() {
+            note(errand, true);
+        }
+
         /** The call timed out, was cancelled or lost its connection. */
         public void failed() {
+            report(true);
             permit.failed();
+        }
+
+        private void report(boolean lost) {
+            if (lost && !reported) {
+                note(errand, true);
+            }
+            reported = true;
         }
     }
 }

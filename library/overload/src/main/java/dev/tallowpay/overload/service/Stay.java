@@ -44,6 +44,15 @@ public sealed interface Stay {
             return errand.troubleBehind(thrown);
         }
 
+        /**
+         * For a handler that failed with an exception that cannot be seen: the likely trouble, if a guarded call got no
+         * answer and none has begun since; otherwise null. Never {@link Trouble#OVERLOADED}, which a caller might take to
+         * mean that nothing was done.
+         */
+        public @Nullable Trouble latestTrouble() {
+            return errand.latestTrouble();
+        }
+
         /** The value of {@link Fields#QUEUED_US} for the reply. */
         public String queuedMicros() {
             return Long.toString(TimeUnit.NANOSECONDS.toMicros(queuedHereNanos + errand.queuedBelowNanos()));

@@ -115,6 +115,7 @@ final class Exchange implements AutoCloseable {
         if (failure instanceof UnansweredException explained) {
             return explained;
         }
+        trip.brokeOff();
         boolean late = failure instanceof HttpTimeoutException || Duration.ZERO.equals(timeLeft());
         Trouble trouble = late ? Trouble.EXPIRED : Trouble.UNAVAILABLE;
         return new UnansweredException(trouble, host() + " gave no answer: " + failure, failure);
@@ -122,16 +123,7 @@ final class Exchange implements AutoCloseable {
 
     /** The result completes on the errand, so that calls chained to it carry the deadline too. */
     <T> CompletableFuture<HttpResponse<T>> watch(CompletableFuture<HttpResponse<T>> sent) {
-        var result = new CompletableFuture<HttpResponse<T>>() {
-            // Not in a callback, which may run after a waiting handler has thrown.
-            @Override
-            public boolean cancel(boolean mayInterrupt) {
-                if (!isDone()) {
-                    trip.cancelling(HttpTimeoutException.class);
-                }
-                return super.cancel(mayInterrupt);
-            }
-        };
+        var result = new CallFuture<HttpResponse<T>>(() -> trip.cancelling(HttpTimeoutException.class));
         Executor onErrand = errand == null ? Runnable::run : errand::run;
         sent.whenComplete((response, thrown) -> onErrand.execute(() -> settle(result, response, thrown)));
         // The JDK starts a request's own timeout afresh for each redirect and resend.

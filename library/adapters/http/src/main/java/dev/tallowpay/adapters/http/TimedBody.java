@@ -1,7 +1,9 @@
 package dev.tallowpay.adapters.http;
 
+import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
@@ -25,6 +27,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile boolean brokenOff;
     private volatile boolean readerFailed;
+    private volatile boolean readAsStream;
     private boolean finished;
 
     TimedBody(
@@ -44,7 +47,10 @@ final class TimedBody<T> implements BodySubscriber<T> {
     @Override
     public CompletionStage<T> getBody() {
         // A reader may fail before it cancels, and the call can end between the two.
-        return reader.getBody().whenComplete((value, failure) -> readerFailed = failure != null);
+        return reader.getBody().whenComplete((value, failure) -> {
+            readerFailed = failure != null;
+            readAsStream = value instanceof InputStream;
+        });
     }
 
     @Override
@@ -57,7 +63,11 @@ final class TimedBody<T> implements BodySubscriber<T> {
 
             @Override
             public void cancel() {
-                end();
+                if (end() && readAsStream) {
+                    // Only a thread that still waits for the stream hears this, as when a framework's timeout closes
+                    // it.
+                    onError(new UnansweredException(Trouble.EXPIRED, "the body was closed before it arrived", null));
+                }
                 subscription.cancel();
             }
         });

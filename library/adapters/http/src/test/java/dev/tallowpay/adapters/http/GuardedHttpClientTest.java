@@ -257,6 +257,70 @@ class GuardedHttpClientTest {
         }
     }
 
+    /** Once the response has begun, Spring's read timeout closes the stream under its reader. */
+    @Test
+    void aBodyThatIsClosedWhileItIsAwaitedHasExpired() throws Exception {
+        try (var peer = new Peer(exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('a');
+            exchange.getResponseBody().flush();
+        })) {
+            InputStream body =
+                    http.send(peer.get(), BodyHandlers.ofInputStream()).body();
+            assertThat(body.read()).isEqualTo('a');
+            var thrown = new CompletableFuture<Throwable>();
+            var reader = new Thread(() -> thrown.complete(catchThrowable(body::read)));
+            reader.start();
+            while (reader.getState() != Thread.State.WAITING) {
+                Thread.sleep(1);
+            }
+
+            body.close();
+
+            assertThat(UnansweredException.troubleBehind(thrown.get())).isEqualTo(Trouble.EXPIRED);
+        }
+    }
+
+    @Test
+    void aStreamThatBreaksOffIsTheErrandsLatestTrouble() throws Exception {
+        var door = new Door(Position.INNER, Clock.SYSTEM);
+        var stay = (Stay.Admitted) door.enter(Request.of(name -> null, System.nanoTime()), 0);
+        var handedOut = new CompletableFuture<Boolean>();
+        Errand.Binding binding = stay.errand().bind();
+        try (binding;
+                var cut = new Peer(exchange -> {
+                    exchange.sendResponseHeaders(200, 2);
+                    exchange.getResponseBody().flush();
+                    handedOut.join();
+                    throw new IOException("hanging up");
+                })) {
+            InputStream body =
+                    http.send(cut.get(), BodyHandlers.ofInputStream()).body();
+            Trouble before = stay.latestTrouble();
+            handedOut.complete(true);
+
+            assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
+            assertThat(before).isNull();
+            assertThat(stay.latestTrouble()).isEqualTo(Trouble.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void cancellingADerivedFutureEndsTheCall() throws IOException {
+        try (var silent = new Peer(exchange -> {})) {
+            CompletableFuture<HttpResponse<String>> call = http.sendAsync(silent.get(), BodyHandlers.ofString());
+            call.thenApply(HttpResponse::statusCode).cancel(false);
+            assertThat(call).isNotDone();
+            CompletableFuture<Integer> derived =
+                    call.thenApply(HttpResponse::body).thenApply(String::length);
+
+            derived.cancel(true);
+
+            assertThat(derived).isCancelled();
+            assertThat(call).isCancelled();
+        }
+    }
+
     static Errand errand(Map<String, String> fields) {
         var door = new Door(Position.INNER, Clock.SYSTEM);
         return ((Stay.Admitted) door.enter(Request.of(fields::get, System.nanoTime()), 0)).errand();

@@ -12,7 +12,6 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
     private final ServletRequest request;
     private long writtenBytes;
     private volatile boolean hinted;
+    private volatile boolean refusalSent;
     private volatile boolean mayEndUnseen;
     private volatile @Nullable Thread dispatcher;
     private volatile @Nullable ErrorPage heldError;
@@ -42,6 +42,10 @@ final class HintingResponse extends HttpServletResponseWrapper {
     /** Answers with a refusal, if that is what was thrown and it is not too late. Returns whether it did. */
     boolean refuseFor(Throwable thrown) {
         Trouble trouble = stay.troubleBehind(thrown);
+        return (trouble != null && refusalSent) || refuse(trouble);
+    }
+
+    private boolean refuse(@Nullable Trouble trouble) {
         if (trouble == null || super.isCommitted()) {
             return false;
         }
@@ -134,10 +138,7 @@ final class HintingResponse extends HttpServletResponseWrapper {
         if (status != SC_INTERNAL_SERVER_ERROR && status != SC_BAD_REQUEST) {
             return Optional.empty();
         }
-        return Collections.list(request.getAttributeNames()).stream()
-                .map(request::getAttribute)
-                .filter(Throwable.class::isInstance)
-                .map(Throwable.class::cast)
+        return Failures.in(request).stream()
                 .filter(thrown -> stay.troubleBehind(thrown) != null)
                 .findFirst();
     }
@@ -226,9 +227,21 @@ final class HintingResponse extends HttpServletResponseWrapper {
         if (status == SC_INTERNAL_SERVER_ERROR && mayHoldError()) {
             super.setStatus(status);
             heldError = page;
+        } else if (refuse(likelyTrouble(status))) {
+            // As final as the error would have been. Jersey writes to an uncommitted response even after completing it.
+            refusalSent = true;
+            super.flushBuffer();
         } else {
             page.send();
         }
+    }
+
+    /** Of a 500 that cannot wait for its exception, and shows none. The errand is then all there is to go by. */
+    private @Nullable Trouble likelyTrouble(int status) {
+        boolean unexplained = status == SC_INTERNAL_SERVER_ERROR
+                && request.getDispatcherType() != DispatcherType.INCLUDE
+                && Failures.in(request).isEmpty();
+        return unexplained ? stay.latestTrouble() : null;
     }
 
     /** A forward, or another thread, could end the response before the dispatch does. */

@@ -2,8 +2,10 @@ package dev.tallowpay.adapters.servlet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import jakarta.servlet.AsyncContext;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -92,6 +95,21 @@ class GuardFilterTest {
         assertThat(response.headers().map()).doesNotContainKey("Retry-After");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "/unexplained, 500",
+        "/forward/failed/plainly, 500",
+        "/forward/lost-call/bug, 500",
+        "/forward/lost-call/went-on, 500",
+        "/forward/lost-call/bad-form, 400"
+    })
+    void anErrorWithAnotherCauseStaysWhatItIs(String path, int status) {
+        HttpResponse<String> response = get(path).join();
+
+        assertThat(response.statusCode()).isEqualTo(status);
+        assertThat(response.headers().map()).doesNotContainKey("Retry-After");
+    }
+
     @Test
     void alsoAfterAnAsynchronousDispatch() throws InterruptedException {
         CompletableFuture<HttpResponse<String>> response = get("/suspend");
@@ -137,6 +155,9 @@ class GuardFilterTest {
                 "/refused-after-500",
                 "/refused-as-problem",
                 "/refused-as-400",
+                "/refused-in-form",
+                "/unexplained/suspended",
+                "/forward/unexplained",
                 "/refused-once-suspended",
                 "/timeout"
             })
@@ -228,7 +249,14 @@ class GuardFilterTest {
                 throws IOException, ServletException {
             var refusal = new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
             switch (request.getRequestURI()) {
-                case "/forward/busy/bare", "/forward/quota/after", "/forward/second-thoughts" ->
+                case "/forward/busy/bare",
+                        "/forward/quota/after",
+                        "/forward/second-thoughts",
+                        "/forward/unexplained",
+                        "/forward/failed/plainly",
+                        "/forward/lost-call/bug",
+                        "/forward/lost-call/went-on",
+                        "/forward/lost-call/bad-form" ->
                     request.getRequestDispatcher(request.getRequestURI().substring("/forward".length()))
                             .forward(request, response);
                 case "/busy/then-forwarded" -> {
@@ -260,6 +288,40 @@ class GuardFilterTest {
                 }
                 case "/refused-as-400" -> {
                     request.setAttribute("some.framework.ERROR", new IllegalArgumentException(refusal));
+                    response.sendError(400);
+                }
+                case "/refused-in-form" -> {
+                    request.setAttribute("some.framework.ERROR", new BadForm(new IllegalArgumentException(refusal)));
+                    response.sendError(400);
+                }
+                case "/unexplained" -> {
+                    call().failed();
+                    response.sendError(500);
+                }
+                case "/unexplained/suspended" -> {
+                    AsyncContext async = request.startAsync();
+                    call().failed();
+                    response.sendError(500);
+                    if (!response.isCommitted()) {
+                        response.setStatus(500); // Jersey's second answer.
+                    }
+                    async.complete();
+                }
+                case "/lost-call/bug" -> {
+                    call().failed();
+                    request.setAttribute("some.framework.ERROR", new IllegalStateException("a bug"));
+                    response.sendError(500);
+                }
+                case "/lost-call/went-on" -> {
+                    call().failed();
+                    Route.Trip answered = call();
+                    answered.replied(null, name -> null);
+                    answered.failed();
+                    response.sendError(500);
+                }
+                case "/lost-call/bad-form" -> {
+                    call().failed();
+                    request.setAttribute("some.framework.ERROR", new BadForm(new NumberFormatException()));
                     response.sendError(400);
                 }
                 case "/refused-as-problem" -> {
@@ -354,6 +416,30 @@ class GuardFilterTest {
                             .print("retry "
                                     + Objects.requireNonNull(Errand.current()).retry());
             }
+        }
+    }
+
+    private static Route.Trip call() throws UnansweredException {
+        return new Route("stock", Clock.SYSTEM).leave(Errand.current());
+    }
+
+    /** Has the shape of Spring's {@code BindException}, with a broken rule and a failed conversion. */
+    public static final class BadForm extends Exception {
+        private static final long serialVersionUID = 1;
+        private final Exception conversion;
+
+        BadForm(Exception conversion) {
+            this.conversion = conversion;
+        }
+
+        public List<BadField> getAllErrors() {
+            return List.of(new BadField("must not be blank"), new BadField(conversion));
+        }
+    }
+
+    public record BadField(Object source) {
+        public <T> T unwrap(Class<T> type) {
+            return type.cast(source);
         }
     }
 

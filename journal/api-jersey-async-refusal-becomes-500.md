@@ -1,0 +1,20 @@
+# A refusal in an asynchronous or forwarded Jersey resource became a 500
+
+**Found by** [reading an earlier fix](api-bare-500s-that-remain.md).
+
+**How it showed.** With the service behind frozen, 100 of 100 calls got a 500 with no hint.
+
+**Cause.** The filter knew of a lost call only from its exception. Jersey keeps that to itself, and sends a 500 that cannot be held back.
+
+**Fix.** The errand notes that a guarded call got no answer, until the handler begins another. A `sendError(500)` that cannot be held, and for which the request shows no exception, then becomes a 503 or 504.
+Neither says that nothing was done, and a 429 is never guessed.
+
+The same note could have mended [Spring's forms](clients-spring-form-refusal-is-400.md) and [its timeout](api-spring-timeout-in-body-gives-500.md) too. But a handler may do without a call and then find a real mistake,
+and that 400 must stay one. So the note is used only where there is no better evidence.
+
+The first version left the refusal uncommitted. Jersey then wrote a second answer while Tomcat sent the first, and up to 41 of 3,000 lost their hint or their connection. It is now sent at once: 0 of 6,000.
+
+**Test.** `GuardFilterTest.everyOtherWayToSayBusyIsBooked` with the two `unexplained` paths, which failed before, `anErrorWithAnotherCauseStaysWhatItIs`, and
+`GuardedHttpClientTest.aStreamThatBreaksOffIsTheErrandsLatestTrouble`. The script has 0 of 100, with and without `--forward`.
+
+**Cost.** In an asynchronous or forwarded handler that does without a lost call, and then sends a 500 for another reason, the caller is told to come back.

@@ -351,7 +351,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Putting the newest data back destroyed it](store-newest-data-put-back-is-overwritten.md)
 - [A replica that was rebuilt from the log forgot the padded keys of 0.3.0](store-rebuilt-replica-forgets-padded-keys.md)
 - [A paused virtual machine charges a replaced price](paused-vm-charges-old-price.md)
-- [Two ways in which a stall still gives a 500 with no hint](api-bare-500s-that-remain.md)
+- [Two ways in which a stall still gave a 500 with no hint](api-bare-500s-that-remain.md)
 - [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
 - [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
 - [A bad table in each of three replicas was not repaired](store-three-bad-tables.md)
@@ -400,3 +400,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A clone with its original's id and network cards replaced the key in its backups](seats-twin-poisons-backups.md)
 - [A failed backup kept the files that it had fetched](backup-failure-frees-nothing.md)
 - [Hosts that share a home folder took each other's votes for their own](map-shared-home-mixes-receipts.md)
+- [Spring's read timeout within a body gave a 500](api-spring-timeout-in-body-gives-500.md)
+- [A refusal in an asynchronous or forwarded Jersey resource became a 500](api-jersey-async-refusal-becomes-500.md)
+- [A refusal while Spring bound a form became a 400](clients-spring-form-refusal-is-400.md)
+- [Three leads in the adapters and nginx](adapters-three-leads.md)

@@ -31,9 +31,15 @@ record KeptInEpoll(IoHandler epoll) implements IoHandler {
         epoll.initialize();
     }
 
+    /**
+     * Always looks at the sockets, which {@link Loop#previousPoll} relies on. Netty does not if a task or a timer comes just
+     * after it has decided to wait. With that task pending, its second run looks without waiting.
+     */
     @Override
     public int run(IoHandlerContext context) {
-        return epoll.run(context);
+        boolean meantToWait = context.canBlock();
+        int events = epoll.run(context);
+        return events == 0 && meantToWait && !context.canBlock() ? epoll.run(context) : events;
     }
 
     @Override

@@ -35,6 +35,8 @@ final class Linger {
 
     void begin() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
+        // Closing TLS discards what has not been flushed.
+        channel.flush();
         ChannelFuture written = tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
         written.addListener(_ -> channel.shutdownOutput().addListener(_ -> {
             beganAt = connection.now();

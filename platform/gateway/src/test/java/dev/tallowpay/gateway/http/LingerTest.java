@@ -3,14 +3,17 @@ package dev.tallowpay.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.HeldEdge;
 import dev.tallowpay.gateway.kit.Http1Wire;
 import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Tls;
 import dev.tallowpay.gateway.kit.Wire;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,5 +48,24 @@ class LingerTest {
             assertThat(wire.read().status()).isEqualTo(201);
         }
         stopped.get();
+    }
+
+    @Test
+    void theLastAnswerOverTlsLeavesBeforeTheAlert() throws Exception {
+        Tls tls = new Tls();
+        HeldEdge edge = new HeldEdge();
+        try (TestGateway secure = new TestGateway(edge, HttpLimits.DEFAULT, tls.server());
+                Http2Wire wire = new Http2Wire(tls.over(secure.socket()), true)) {
+            wire.send(Call.checkout("k"));
+            HeldEdge.Held held = edge.next();
+            secure.stop();
+            while (wire.goAways.size() < 2) {
+                wire.readFrame();
+            }
+            held.apply(secure);
+
+            assertThat(wire.read().status()).isEqualTo(201);
+            wire.awaitClose();
+        }
     }
 }

@@ -25,6 +25,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-classes</artifactId>
+    </dependency>
     <!-- Netty prefers BoringSSL to the JDK's TLS wherever it finds it. -->
     <dependency>
       <groupId>io.netty</groupId>

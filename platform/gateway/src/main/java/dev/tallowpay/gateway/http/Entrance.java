@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
@@ -104,6 +105,9 @@ final class Entrance {
             SslHandler handler = tls.newHandler(channel.alloc());
             // The sweep limits a slow handshake, and unlike a timer it does not count our own pauses.
             handler.setHandshakeTimeoutMillis(0);
+            if (handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+                channel.pipeline().addLast(new TlsHalfClose(handler, engine));
+            }
             channel.pipeline().addLast(handler);
         }
         channel.pipeline().addLast(new ProtocolSniffer(connection), new Hangup(connection));

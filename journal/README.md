@@ -368,7 +368,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`NetworkFaultsTest` failed by chance](network-faults-test-fails-by-chance.md)
 - [A mistyped row in a pipelined upload got the good rows refused](api-pipelined-bad-row-refuses-the-rest.md)
 - [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
-- [Over TLS, a caller who closes its half gets no answer](api-tls-half-close-loses-answer.md)
+- [Over TLS, a caller who closed its half got no answer](api-tls-half-close-loses-answer.md)
+- [A stopping gateway lost the last answer of HTTP/2 over TLS](edge-stopping-tls-gateway-drops-last-answers.md)
+- [A request seemed newer than it was](turn-without-a-poll.md)
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
 - [Gaps in the watermarks and the callers' word](store-watermark-gaps.md)

@@ -100,7 +100,8 @@ public final class GuardFilter implements Filter {
                 hinting.seal();
             }
         } catch (IOException | ServletException | RuntimeException thrown) {
-            if (!hinting.refuseFor(thrown)) {
+            // The handler that forwarded or included would go on as if all were well.
+            if (!outermost || request.getDispatcherType() == DispatcherType.INCLUDE || !hinting.refuseFor(thrown)) {
                 throw thrown;
             }
             if (request.isAsyncStarted()) {

@@ -1,11 +1,13 @@
 package dev.tallowpay.adapters.servlet;
 
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
+import java.io.IOException;
 
 /** Runs tasks on the request's errand, and seals the response before a container may send it. */
 record GuardedAsyncContext(AsyncContext context, HintingResponse response) implements AsyncContext {
@@ -61,12 +63,12 @@ record GuardedAsyncContext(AsyncContext context, HintingResponse response) imple
 
     @Override
     public void addListener(AsyncListener listener) {
-        context.addListener(listener);
+        context.addListener(new Relay(listener, this));
     }
 
     @Override
     public void addListener(AsyncListener listener, ServletRequest request, ServletResponse given) {
-        context.addListener(listener, request, given);
+        context.addListener(new Relay(listener, this), request, given);
     }
 
     @Override
@@ -82,5 +84,36 @@ record GuardedAsyncContext(AsyncContext context, HintingResponse response) imple
     @Override
     public long getTimeout() {
         return context.getTimeout();
+    }
+
+    /** Gives a listener the context that it was added to. */
+    private record Relay(AsyncListener listener, GuardedAsyncContext guarded) implements AsyncListener {
+        @Override
+        public void onComplete(AsyncEvent event) throws IOException {
+            listener.onComplete(relayed(event));
+        }
+
+        @Override
+        public void onTimeout(AsyncEvent event) throws IOException {
+            listener.onTimeout(relayed(event));
+        }
+
+        @Override
+        public void onError(AsyncEvent event) throws IOException {
+            listener.onError(relayed(event));
+        }
+
+        @Override
+        public void onStartAsync(AsyncEvent event) throws IOException {
+            listener.onStartAsync(relayed(event));
+        }
+
+        /** A container may begin a new cycle with a new context. */
+        private AsyncEvent relayed(AsyncEvent event) {
+            return guarded.context.equals(event.getAsyncContext())
+                    ? new AsyncEvent(
+                            guarded, event.getSuppliedRequest(), event.getSuppliedResponse(), event.getThrowable())
+                    : event;
+        }
     }
 }

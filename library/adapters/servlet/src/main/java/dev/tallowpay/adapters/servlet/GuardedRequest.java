@@ -4,17 +4,21 @@ import dev.tallowpay.overload.service.Stay;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletRequestWrapper;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
+import org.jspecify.annotations.Nullable;
 
 /** An admitted request. If it goes asynchronous, it holds its place until it completes, not until the filter returns. */
 final class GuardedRequest extends HttpServletRequestWrapper implements AsyncListener {
     final HintingResponse response;
     private volatile boolean listening;
     private volatile boolean abandoned;
+    private @Nullable GuardedAsyncContext guarded;
 
     GuardedRequest(HttpServletRequest request, HttpServletResponse response, Stay.Admitted stay) {
         super(request);
@@ -33,7 +37,31 @@ final class GuardedRequest extends HttpServletRequestWrapper implements AsyncLis
     /** Without arguments, the container would hand out its own response, which adds no hint. */
     @Override
     public AsyncContext startAsync() {
-        return startAsync(this, response);
+        return startAsync(getDispatcherType() == DispatcherType.FORWARD ? beforeForward() : this, response);
+    }
+
+    /** Without arguments, {@code dispatch} goes to the path that was asked for. A forward has put its own in this one. */
+    private HttpServletRequest beforeForward() {
+        ServletRequest original = this;
+        while (original instanceof ServletRequestWrapper wrapper) {
+            original = wrapper.getRequest();
+        }
+        return new HttpServletRequestWrapper((HttpServletRequest) original) {
+            @Override
+            public AsyncContext startAsync() {
+                return startAsync(this, response);
+            }
+
+            @Override
+            public AsyncContext startAsync(ServletRequest request, ServletResponse given) {
+                return GuardedRequest.this.startAsync(request, given);
+            }
+
+            @Override
+            public AsyncContext getAsyncContext() {
+                return GuardedRequest.this.getAsyncContext();
+            }
+        };
     }
 
     @Override
@@ -42,12 +70,20 @@ final class GuardedRequest extends HttpServletRequestWrapper implements AsyncLis
         if (!listening) {
             listen(context);
         }
-        return new GuardedAsyncContext(context, response);
+        return guard(context);
     }
 
     @Override
     public AsyncContext getAsyncContext() {
-        return new GuardedAsyncContext(super.getAsyncContext(), response);
+        return guard(super.getAsyncContext());
+    }
+
+    /** The same object each time, since applications know a request by it. */
+    private synchronized AsyncContext guard(AsyncContext context) {
+        if (guarded == null || !guarded.context().equals(context)) {
+            guarded = new GuardedAsyncContext(context, response);
+        }
+        return guarded;
     }
 
     private void listen(AsyncContext context) {
@@ -81,6 +117,6 @@ final class GuardedRequest extends HttpServletRequestWrapper implements AsyncLis
     private void abandon() {
         abandoned = true;
         response.stay.abandoned();
-        response.mayEndUnseen(true); // The application's own listeners complete through the container's context.
+        response.mayEndUnseen(true); // A listener may hold the container's own context.
     }
 }

@@ -46,7 +46,8 @@ final class HintingResponse extends HttpServletResponseWrapper {
     }
 
     private boolean refuse(@Nullable Trouble trouble) {
-        if (trouble == null || super.isCommitted()) {
+        // An include cannot set a status.
+        if (trouble == null || super.isCommitted() || request.getDispatcherType() == DispatcherType.INCLUDE) {
             return false;
         }
         heldError = null;
@@ -238,9 +239,8 @@ final class HintingResponse extends HttpServletResponseWrapper {
 
     /** Of a 500 that cannot wait for its exception, and shows none. The errand is then all there is to go by. */
     private @Nullable Trouble likelyTrouble(int status) {
-        boolean unexplained = status == SC_INTERNAL_SERVER_ERROR
-                && request.getDispatcherType() != DispatcherType.INCLUDE
-                && Failures.in(request).isEmpty();
+        boolean unexplained =
+                status == SC_INTERNAL_SERVER_ERROR && Failures.in(request).isEmpty();
         return unexplained ? stay.latestTrouble() : null;
     }
 

@@ -17,6 +17,16 @@ final class SealingWriter extends Writer {
 
     static PrintWriter around(PrintWriter container, HintingResponse response) {
         return new PrintWriter(new SealingWriter(container, response)) {
+            // The container chooses the locale.
+            @SuppressWarnings("AnnotateFormatMethod")
+            @Override
+            public PrintWriter format(String format, Object... values) {
+                response.beforeWrite(
+                        MOST_BYTES_PER_CHAR * String.format(format, values).length());
+                container.format(format, values);
+                return this;
+            }
+
             @Override
             public boolean checkError() {
                 response.seal();

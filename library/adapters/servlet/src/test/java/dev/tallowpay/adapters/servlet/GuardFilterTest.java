@@ -20,6 +20,7 @@ import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,7 +28,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +68,7 @@ class GuardFilterTest {
                             filter.setAsyncSupported(true);
                             filter.addMappingForUrlPatterns(
                                     EnumSet.of(DispatcherType.REQUEST, DispatcherType.ASYNC), false, "/*");
+                            filter.addMappingForUrlPatterns(EnumSet.of(DispatcherType.INCLUDE), false, "/refused");
                             var servlet = context.addServlet("application", new Application());
                             servlet.setAsyncSupported(true);
                             servlet.addMapping("/*");
@@ -156,6 +160,7 @@ class GuardFilterTest {
                 "/refused-as-problem",
                 "/refused-as-400",
                 "/refused-in-form",
+                "/refused-in-include",
                 "/unexplained/suspended",
                 "/forward/unexplained",
                 "/refused-once-suspended",
@@ -197,6 +202,12 @@ class GuardFilterTest {
     @Test
     void theContainersOwnTasksAreOnTheErrand() {
         assertThat(get("/task").join().statusCode()).isEqualTo(204);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/resumed/outer, outer", "/same-context, true", "/formatted, 1.299"})
+    void whatTheContainerDoesIsUnchanged(String path, String body) {
+        assertThat(get(path).join().body()).isEqualTo(body);
     }
 
     @Test
@@ -248,7 +259,47 @@ class GuardFilterTest {
         protected void doGet(HttpServletRequest request, HttpServletResponse response)
                 throws IOException, ServletException {
             var refusal = new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));
+            if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+                throw refusal;
+            }
             switch (request.getRequestURI()) {
+                case "/refused-in-include" -> {
+                    response.getWriter().print("head");
+                    request.getRequestDispatcher("/refused").include(request, response);
+                    response.getWriter().print("foot");
+                }
+                case "/resumed/outer", "/resumed/inner" -> {
+                    String name = request.getRequestURI().substring("/resumed/".length());
+                    if (request.getDispatcherType() == DispatcherType.ASYNC) {
+                        response.getWriter().print(name);
+                    } else if (name.equals("outer")) {
+                        request.getRequestDispatcher("/resumed/inner").forward(request, response);
+                    } else {
+                        request.startAsync().dispatch();
+                    }
+                }
+                case "/same-context" -> {
+                    AsyncContext async = request.startAsync();
+                    async.setTimeout(1);
+                    async.addListener((OnTimeout) event -> {
+                        var contexts = new IdentityHashMap<AsyncContext, Boolean>();
+                        List.of(async, request.getAsyncContext(), event.getAsyncContext())
+                                .forEach(context -> contexts.put(context, true));
+                        response.getWriter().print(contexts.size() == 1);
+                        event.getAsyncContext().complete();
+                    });
+                }
+                case "/formatted" -> {
+                    // Jetty's writer formats in the response's locale.
+                    var german = new PrintWriter(response.getWriter()) {
+                        @Override
+                        @SuppressWarnings("AnnotateFormatMethod")
+                        public PrintWriter format(String format, Object... values) {
+                            return format(Locale.GERMANY, format, values);
+                        }
+                    };
+                    SealingWriter.around(german, (HintingResponse) response).printf("%,d", 1299);
+                }
                 case "/forward/busy/bare",
                         "/forward/quota/after",
                         "/forward/second-thoughts",
@@ -447,7 +498,7 @@ class GuardFilterTest {
         ((ServletResponseWrapper) guarded).getResponse().flushBuffer();
     }
 
-    private record BusyOnTimeout(HttpServletResponse response, boolean unseen) implements AsyncListener {
+    private record BusyOnTimeout(HttpServletResponse response, boolean unseen) implements OnTimeout {
         @Override
         public void onTimeout(AsyncEvent event) throws IOException {
             response.setStatus(503);
@@ -456,14 +507,16 @@ class GuardFilterTest {
             }
             event.getAsyncContext().complete();
         }
+    }
+
+    private interface OnTimeout extends AsyncListener {
+        @Override
+        default void onComplete(AsyncEvent event) {}
 
         @Override
-        public void onComplete(AsyncEvent event) {}
+        default void onError(AsyncEvent event) {}
 
         @Override
-        public void onError(AsyncEvent event) {}
-
-        @Override
-        public void onStartAsync(AsyncEvent event) {}
+        default void onStartAsync(AsyncEvent event) {}
     }
 }

@@ -406,3 +406,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refusal in an asynchronous or forwarded Jersey resource became a 500](api-jersey-async-refusal-becomes-500.md)
 - [A refusal while Spring bound a form became a 400](clients-spring-form-refusal-is-400.md)
 - [Three leads in the adapters and nginx](adapters-three-leads.md)
+- [A refusal inside an include became 200 with a cut page](clients-servlet-include-refusal-is-200.md)
+- [The filter changed what plain servlets do](clients-servlet-async-context-differs.md)

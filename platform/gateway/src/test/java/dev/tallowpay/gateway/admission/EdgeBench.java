@@ -254,8 +254,7 @@ final class EdgeBench {
 
         @Override
         public boolean send(Peer to, byte[] message) {
-            Neighbours.Topic topic = Neighbours.Topic.values()[message[0]];
-            newsBytes += topic == Neighbours.Topic.TRAFFIC || topic == Neighbours.Topic.HELLO ? 0 : message.length;
+            newsBytes += message[0] == Neighbours.Topic.TRAFFIC.ordinal() ? 0 : message.length;
             Gateway reader = gateways.get(to.index());
             reader.after(Duration.ofMillis(1), () -> reader.receiver.accept(self, message));
             return true;

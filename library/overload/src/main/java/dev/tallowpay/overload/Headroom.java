@@ -20,8 +20,8 @@ public final class Headroom {
     /** How often to call {@link #review}. */
     public static final Duration REVIEW_PERIOD = Duration.ofMillis(100);
 
-    /** Calls are counted one by one, so chance needs none of it. */
-    private static final int ROOM = (int) Pacer.LEAST_WINDOW / Excess.FIRST_ATTEMPTS_FOR_ONE_MORE;
+    /** The further calls that a window has room for. They are counted one by one, so chance needs none of it. */
+    public static final int ROOM = (int) Pacer.LEAST_WINDOW / Excess.FIRST_ATTEMPTS_FOR_ONE_MORE;
 
     /** With fewer first attempts a second of one kind, its pacers take over 15 s to earn a window's room. */
     private static final double LIGHT_RATE = Pacer.LEAST_WINDOW / 15;
@@ -44,7 +44,7 @@ public final class Headroom {
      *
      * @param firstAttempts since its last report
      * @param sent likewise
-     * @param booked the retries that hold a slot and are expected
+     * @param booked the retries that are expected, and hold a slot or are urgent
      */
     public record Tally(int firstAttempts, int sent, int booked) {}
 
@@ -112,7 +112,7 @@ public final class Headroom {
     /**
      * Adds the next kind of request, counting from 0.
      *
-     * @param booked tells how many of its retries hold a slot here and are expected
+     * @param booked tells how many of its retries are expected here, and hold a slot or are urgent
      */
     public Lane addKind(IntSupplier booked) {
         var lane = new Lane(lanes.size(), booked);

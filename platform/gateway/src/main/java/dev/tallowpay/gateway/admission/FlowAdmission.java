@@ -42,6 +42,7 @@ final class FlowAdmission implements Backlog.Outlet {
     private final Headroom.Lane lane;
     private final EdgeMetrics metrics;
     private final Backlog backlog;
+    private final AwaitedCloses closes;
 
     /** The shards that answered the last call to end there. */
     private final BitSet answering = new BitSet();
@@ -67,7 +68,8 @@ final class FlowAdmission implements Backlog.Outlet {
         this.pricing = node.dependency(Tier.PRICING);
         this.reception = reception;
         this.traffic = traffic;
-        this.lane = headroom.addKind(traffic::expectedReturns);
+        this.closes = new AwaitedCloses(clock);
+        this.lane = headroom.addKind(() -> traffic.expectedReturns() + closes.countBeside(closed));
         this.closedAt = clock.nanos();
         this.metrics = metrics;
         this.backlog = new Backlog(node.loop(), clock, node.roster().shards(), queueMemory, this);
@@ -90,6 +92,9 @@ final class FlowAdmission implements Backlog.Outlet {
         Visit visit = reception.recognise(head, traffic);
         if (visit == Visit.FIRST) {
             lane.firstAttempt(clock.nanos());
+        }
+        if (head.endsDoubt()) {
+            closes.arrived(head);
         }
         metrics.arrived(head.flow(), visit);
         return visit;
@@ -176,8 +181,9 @@ final class FlowAdmission implements Backlog.Outlet {
         if (paced == Reception.Entry.AS_PROBE || traffic.deserted()) {
             return paced;
         }
-        boolean due = job.visit() == Visit.BOOKED;
-        boolean fits = (due && reception.isUrgent(head)) ? lane.allowsOverdraft() : lane.hasRoom(due);
+        boolean booked = job.visit() == Visit.BOOKED;
+        boolean urgent = reception.isUrgent(head);
+        boolean fits = (booked && urgent) ? lane.allowsOverdraft() : lane.hasRoom(booked || urgent);
         return fits ? paced : Reception.Entry.REFUSED;
     }
 
@@ -365,6 +371,9 @@ final class FlowAdmission implements Backlog.Outlet {
 
     private void seeOff(Head head, Visit visit, Reply reply, Consumer<Verdict> done) {
         var verdict = new Verdict(reply, reception.seeOff(head, visit, traffic));
+        if (reception.isUrgent(head)) {
+            closes.expect(head, verdict.retryAfterNanos());
+        }
         metrics.ended(head.flow(), verdict);
         done.accept(verdict);
     }

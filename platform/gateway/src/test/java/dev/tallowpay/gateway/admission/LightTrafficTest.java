@@ -119,6 +119,19 @@ class LightTrafficTest {
         assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 5 * SECOND).hasSizeGreaterThan(90);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,10,20,true", "2,10,20,true", "1,10,100,true", "1,10,100,false", "4,20,100,false"})
+    void waitersLeaveRoomForKeysInDoubt(int gateways, int perSecond, int keys, boolean marked) {
+        var shop = new Cluster(gateways, perSecond);
+        shop.closesAreMarked = marked;
+        shop.batch(keys, STALL_S + 2, key -> shop.close(key, true));
+        shop.batch(250, STALL_S + 2, shop::await);
+
+        assertThat(shop.worstWindow()).isLessThanOrEqualTo(1.2);
+        assertThat(shop.closedAt).hasSize(keys).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
+        assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 15 * SECOND).hasSizeGreaterThan(190);
+    }
+
     /** Expected to fail: see journal/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
     @Test
     void withAGatewayDownKeysInDoubtAreStillClosedLate() {
@@ -144,6 +157,8 @@ class LightTrafficTest {
         private final EdgeBench bench;
         private final Backend backend;
 
+        final List<Long> closedAt = new ArrayList<>();
+        boolean closesAreMarked;
         boolean shoppersReturn;
         int shoppersLost;
 
@@ -177,7 +192,7 @@ class LightTrafficTest {
         }
 
         private void shop(Flow flow, long key, long givesUpAt) {
-            send(flow, key, false, 2, verdict -> {
+            send(flow, key, false, 2, 0, verdict -> {
                 if (verdict.reply() instanceof Reply.Answer || !shoppersReturn) {
                     return;
                 }
@@ -212,9 +227,10 @@ class LightTrafficTest {
             if (first) {
                 countOrganic(Flow.PAYMENT);
             }
-            send(Flow.PAYMENT, key, true, 2, verdict -> {
+            send(Flow.PAYMENT, key, true, 2, closesAreMarked ? (first ? 1 : 2) : 0, verdict -> {
                 if (verdict.reply() instanceof Reply.Answer) {
                     servedAt.add(bench.nanos());
+                    closedAt.add(bench.nanos());
                 } else {
                     bench.at(bench.nanos() + verdict.retryAfterNanos(), () -> close(key, false));
                 }
@@ -227,17 +243,18 @@ class LightTrafficTest {
 
         void await(Flow flow, long key) {
             countOrganic(flow);
-            send(flow, key, false, 30, verdict -> {
+            send(flow, key, false, 30, 0, verdict -> {
                 if (verdict.reply() instanceof Reply.Answer) {
                     servedAt.add(bench.nanos());
                 }
             });
         }
 
-        private void send(Flow flow, long key, boolean close, int deadlineS, Consumer<Verdict> done) {
+        private void send(Flow flow, long key, boolean close, int deadlineS, int number, Consumer<Verdict> done) {
             long now = bench.nanos();
             var deadline = new Deadline(now + deadlineS * SECOND);
-            var head = new Head(flow, 0, key, !close, close, key, now, deadline, 0, 0, null);
+            var head = new Head(
+                    flow, 0, key, !close, close, key, now, deadline, number, number > 0 ? 30 * SECOND : 0, null);
             bench.submit(
                     random.nextInt(gateways), new Attempt(head, Empty.getDefaultInstance(), Trace.NONE, key, 1), done);
         }

@@ -8,13 +8,16 @@ import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A 4 s stall, after which keys in doubt must close within 15 s, and no crowd of closes may pass the bound. */
 class ClosingTest {
@@ -32,20 +35,65 @@ class ClosingTest {
     @CsvSource({"false,true,1", "false,true,3", "false,false,1", "true,false,1", "true,false,3", "true,true,1"})
     void doubtEndsInTimeAndTheBoundHolds(boolean marked, boolean closeWhenRefused, int gateways) {
         var bench = new EdgeBench(gateways);
-        var backend = new Backend(bench, 1, 4 * PER_SECOND);
-        bench.pricing = backend;
-        bench.guardRoutes();
-        backend.freeze(1, 20, 24);
+        Backend backend = stallBehind(bench);
         var shoppers = new Shoppers(bench, gateways, marked, closeWhenRefused);
         for (int i = 0; i < 120 * PER_SECOND; i++) {
             bench.at(i * SECOND / PER_SECOND, () -> shoppers.checkOut(random.nextLong(), 1, null));
         }
         bench.runUntil(120 * SECOND);
 
+        assertDoubtsEndInTimeWithinTheBound(backend);
+        assertThat(closed).isEqualTo(closes);
+    }
+
+    /** The new processes see only the refused retry, which nothing tells from a first attempt. */
+    @ParameterizedTest
+    @CsvSource({"1,false", "3,false", "3,true"})
+    void aDoubtThatTheGatewaysLostInACrashStillEndsInTime(int gateways, boolean closeWhenRefused) {
+        var bench = new EdgeBench(gateways);
+        Backend backend = stallBehind(bench);
+        var ours = new Shoppers(bench, gateways, true, false);
+        var plain = new Shoppers(bench, gateways, false, closeWhenRefused);
+        plain.triesOnceMore = true;
+        for (int i = 0; i < 120 * PER_SECOND; i++) {
+            Shoppers shoppers = i % 4 == 0 ? plain : ours;
+            bench.at(i * SECOND / PER_SECOND, () -> shoppers.checkOut(random.nextLong(), 1, null));
+        }
+        bench.at(22 * SECOND + SECOND / 2, () -> IntStream.range(0, gateways).forEach(bench::restart));
+        bench.runUntil(120 * SECOND);
+
+        assertDoubtsEndInTimeWithinTheBound(backend);
+    }
+
+    /** If every refusal after a crash were a doubt, the true ones would wait among a whole stall's closes. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 20})
+    void aCrashDoesNotMakeTheClosesOfALaterStallUrgent(int crashS) {
+        var bench = new EdgeBench(3);
+        Backend backend = stallBehind(bench);
+        var shoppers = new Shoppers(bench, 3, false, true);
+        for (int i = 0; i < 120 * PER_SECOND; i++) {
+            bench.at(i * SECOND / PER_SECOND, () -> shoppers.checkOut(random.nextLong(), 1, null));
+        }
+        bench.at((crashS - 1) * SECOND, () -> bench.pause(0));
+        bench.at(crashS * SECOND, () -> bench.restart(0));
+        bench.runUntil(120 * SECOND);
+
+        assertDoubtsEndInTimeWithinTheBound(backend);
+    }
+
+    private static Backend stallBehind(EdgeBench bench) {
+        var backend = new Backend(bench, 1, 4 * PER_SECOND);
+        bench.pricing = backend;
+        bench.guardRoutes();
+        backend.freeze(1, 20, 24);
+        return backend;
+    }
+
+    private void assertDoubtsEndInTimeWithinTheBound(Backend backend) {
         assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
         assertThat(doubts).isGreaterThan(100);
         assertThat(doubtsEndedAt).hasSize(doubts).allMatch(at -> at <= STALL_ENDS + 15 * SECOND);
-        assertThat(closed).isEqualTo(closes);
     }
 
     /** All come back when they are told. */
@@ -54,6 +102,9 @@ class ClosingTest {
         private final int gateways;
         private final boolean marked;
         private final boolean closeWhenRefused;
+
+        /** Whether they send a write whose fate is unknown again after a second, before they close its key. */
+        boolean triesOnceMore;
 
         Shoppers(EdgeBench bench, int gateways, boolean marked, boolean closeWhenRefused) {
             this.bench = bench;
@@ -65,7 +116,12 @@ class ClosingTest {
         void checkOut(long key, int number, @Nullable String ticket) {
             send(key, false, number, ticket, verdict -> {
                 boolean unknown = verdict.reply() instanceof Reply.Unknown;
-                if (unknown || (closeWhenRefused && verdict.reply() instanceof Reply.Refused)) {
+                if (unknown && triesOnceMore) {
+                    doubts++;
+                    bench.after(
+                            Duration.ofSeconds(1),
+                            () -> send(key, false, number + 1, null, _ -> close(key, true, 1, null)));
+                } else if (unknown || (closeWhenRefused && verdict.reply() instanceof Reply.Refused)) {
                     doubts += unknown ? 1 : 0;
                     closes++;
                     bench.at(bench.nanos() + SECOND / 100, () -> close(key, unknown, 1, null));

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * The rate of traffic when nothing is wrong: the median of the last few seconds. A gap counts as one of them, however
  * long it is, so neither it nor the burst after it moves the answer. Not thread-safe.
  */
-final class UsualRate {
+public final class UsualRate {
     private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHORTEST_SPAN_NANOS = Duration.ofMillis(250).toNanos();
     private static final int PERIODS = 7;
@@ -37,7 +37,7 @@ final class UsualRate {
     private double latest;
     private double sustained;
 
-    UsualRate() {}
+    public UsualRate() {}
 
     /** Starts as if traffic had long been at this rate. */
     UsualRate(double perSecond) {
@@ -47,7 +47,7 @@ final class UsualRate {
         latest = perSecond;
     }
 
-    void record(long now, double weight) {
+    public void record(long now, double weight) {
         if (!begun) {
             begun = true;
             periodFrom = now;
@@ -75,7 +75,7 @@ final class UsualRate {
         return sustained;
     }
 
-    double perSecond(long now) {
+    public double perSecond(long now) {
         // Whoever asks has usually just been counted, which at low rates would inflate the answer.
         return periods > 0 ? median : Math.max(0, count - 1) * 1e9 / Math.max(SHORTEST_SPAN_NANOS, now - periodFrom);
     }

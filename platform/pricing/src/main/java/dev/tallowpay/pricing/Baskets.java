@@ -93,6 +93,9 @@ final class Baskets {
             implements Consumer<Lookup> {
         @Override
         public void accept(Lookup lookup) {
+            if (PriceWait.defers(exchange, lookup)) {
+                return;
+            }
             switch (lookup) {
                 case Lookup.Prices prices -> priced(prices);
                 case Lookup.Unknown unknown -> reject(exchange, unknown.rejection());

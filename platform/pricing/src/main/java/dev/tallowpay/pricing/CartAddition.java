@@ -25,6 +25,9 @@ record CartAddition(Exchange exchange, BasketView line, PriceWait priceWait, lon
 
     @Override
     public void accept(Lookup lookup) {
+        if (PriceWait.defers(exchange, lookup)) {
+            return;
+        }
         Success added = new Success.Echo(Response.ADDED_TO_CART_FIELD_NUMBER, exchange.view());
         switch (lookup) {
             case Lookup.Prices _ -> exchange.decide(added, transaction());

@@ -26,7 +26,8 @@ public final class PricingRole implements Role {
         this.node = node;
         ledger = node.dependency(Tier.LEDGER);
         catalog = new Catalog(node, routing, settings);
-        var priceWait = new PriceWait(node.loop(), this::handle);
+        var priceWait =
+                new PriceWait(node.loop(), node.roster().tier(Tier.PRICING).size(), this::handle);
         baskets = new Baskets(catalog, priceWait, ledger);
         carts = new Carts(catalog, priceWait);
     }

@@ -105,7 +105,7 @@ final class AdmissionFilter implements Service {
     }
 
     /** One live call's stay in this node. It takes the handler's reply. */
-    private final class LiveCall implements Consumer<Reply> {
+    private final class LiveCall implements Consumer<Reply>, RetryRoom {
         private final Call call;
         private final PendingQueue queue;
         private final Consumer<Reply> done;
@@ -137,14 +137,24 @@ final class AdmissionFilter implements Service {
         /** The call goes on marked as a retry, so that the tiers below count it within the same room. */
         void holdOrRefuse(Cause ifFull) {
             Call marked = new Call(call.context().asRetry(), call.shard(), call.body());
-            if (queue.hold(
-                    call.context().deadline(),
-                    call.body().length,
-                    () -> start(marked, this, node.loop().nanos()))) {
-                held.labelValues(call.context().flow().label()).inc();
-            } else {
+            if (!hold(() -> start(marked, this, node.loop().nanos()))) {
                 refuse(call.context(), ifFull, done);
             }
+        }
+
+        @Override
+        public boolean awaitTurn(Runnable task) {
+            boolean holds = hold(task);
+            queue.discountBursts();
+            return holds;
+        }
+
+        private boolean hold(Runnable task) {
+            boolean holds = queue.hold(call.context().deadline(), call.body().length, task);
+            if (holds) {
+                held.labelValues(call.context().flow().label()).inc();
+            }
+            return holds;
         }
     }
 }

@@ -64,7 +64,7 @@ public final class Feedback {
         return sentOn;
     }
 
-    void allow(double share) {
+    public void allow(double share) {
         retryShare = Math.min(retryShare, share);
     }
 

@@ -1,5 +1,7 @@
 package dev.tallowpay.tiers;
 
+import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
@@ -31,12 +33,21 @@ record FakeNode(World world, Peer self, Host loop, PrometheusRegistry metrics) i
 
     @Override
     public void serve(Service handler) {
-        loop.handler = (call, done) -> handler.call(call, reply -> {
+        Service door = world.guarded ? guard(handler) : handler;
+        loop.handler = (call, done) -> door.call(call, reply -> {
             if (call.context().flow() == Flow.PRICE_FEED) {
                 world.onLent.run();
             }
             done.accept(reply);
         });
+    }
+
+    private Service guard(Service handler) {
+        Service guarded = new CoordinatedPolicy().inbound(this, handler);
+        return (call, done) -> {
+            call.context().feedback().allow(RetryBudget.MAX_SHARE);
+            guarded.call(call, done);
+        };
     }
 
     @Override

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shopper's shard is well, and no copy of the merchant's prices is young enough to use. */
 class MerchantsShardDownTest extends Shop {
@@ -84,6 +86,55 @@ class MerchantsShardDownTest extends Shop {
         settle();
 
         assertThat(replies).singleElement().matches(reply -> World.answer(reply).hasReceipt());
+    }
+
+    /** Each has been to the shopper's shard already, to ask for its key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writesThatHaveWaitedGoOnWithinTheRoomForRetries(boolean checkouts) {
+        world.guarded = true;
+        world.restartPricing(0, World.PRICING);
+        loseThePrices();
+        others(checkouts, 100, 5);
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 220; i++) {
+            var write = checkouts ? buyTea("k" + i, 1, 100) : Calls.addToCart(shopper, "k" + i, merchant, "tea", 1);
+            world.send(0, write, Duration.ofSeconds(20), replies::add);
+        }
+        others(checkouts, 100, 2);
+        assertThat(replies).isEmpty();
+
+        world.shardOf(merchant).thaw();
+        others(checkouts, 100, 10);
+        assertThat(replies).hasSizeBetween(100, 1000 / 5);
+        others(checkouts, 100, 5);
+        assertThat(replies).hasSize(220).noneMatch(reply -> World.answer(reply).hasRejection());
+    }
+
+    @Test
+    void aFewThatHaveWaitedNeedNotWaitForRoom() {
+        world.guarded = true;
+        world.restartPricing(0, World.PRICING);
+        loseThePrices();
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            world.send(0, buyTea("k" + i, 1, 100), Duration.ofSeconds(20), replies::add);
+        }
+        others(true, 10, 2);
+        world.shardOf(merchant).thaw();
+        others(true, 10, 1);
+
+        assertThat(replies).hasSize(10).allMatch(reply -> World.answer(reply).hasReceipt());
+    }
+
+    /** Steady traffic in the flow of checkouts, or in that of carts. */
+    private void others(boolean checkouts, int perSecond, int seconds) {
+        for (int i = 0; i < perSecond * seconds; i++) {
+            String key = "other" + world.time.nanos();
+            var other = checkouts ? Calls.close(shopper, key) : Calls.removeFromCart(shopper, key, merchant, "coffee");
+            world.send(0, other, World.BUDGET, _ -> {});
+            world.time.pass(Duration.ofSeconds(1).dividedBy(perSecond));
+        }
     }
 
     private List<Request.Builder> needingPrices(String checkoutKey, String cartKey) {

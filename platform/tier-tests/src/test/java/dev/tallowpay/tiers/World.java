@@ -60,6 +60,9 @@ final class World implements AutoCloseable {
     /** Runs when a pricing node has answered another, before the reply leaves. */
     Runnable onLent = () -> {};
 
+    /** Whether the nodes that start from now on have the product's admission in front of their handlers. */
+    boolean guarded;
+
     private final Path folder = Files.createTempDirectory("tallowpay-tiers");
     private final Host gateway = new Host(time);
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();

@@ -49,4 +49,19 @@ socket, so the scenario fails whenever a hundredth of its refusals are. The like
 | 391be1ff | 17.7, 39.7, 32.8 | 156.9, 154.7, 155.4 | 20, 336, 32 | 0.1, 0.1, 0.1 | 3, 4, 6 |
 | 9dd0aac1 | 18.4, 32.0, 29.9 | 155.2, 157.2, 152.6 | **3,296, 1,956, 7,373** | **9.0**, 0.1, **4.9** | **81**, 5, **127** |
 
-Each run of the fixes lost more shoppers to their patience than any of the release's, and sent more requests. The cause has not been looked for. 784bd1a3 did not show it.
+Each run of the fixes lost more shoppers to their patience than any of the release's, and sent more requests. 784bd1a3 did not show it, and one run of 56b401a4 lost none.
+
+**No cause was found in the code.** The book of a 4 s stall takes 26 s to drain, of 30 s of patience, so a hiccup in that time loses shoppers in any version. The gateways' simulation (`Shop`: six gateways, three shards, the same seed) was compiled against
+each commit, and lost exactly the same number in each:
+
+| Besides the stall | Lost at 20,000 a second, on 391be1ff, 784bd1a3, 9dd0aac1 and 56b401a4 | At 80,000, on 784bd1a3 and 9dd0aac1 |
+|---|--:|--:|
+| Nothing | 0 | 0 |
+| One shard stalls in the drain, for 0.4 s and for 1 s | 0 | 0 |
+| All gateways pause for 0.6 s, 3 s before the stall | 0 | 0 |
+| All pause for 0.2 s in the drain | | 0 |
+| One pauses for 0.6 s in the drain | 810 | 3,568 |
+| All pause for 0.6 s in the drain | 4,890 | |
+
+So the pacer, the holds and the account of room decide as they did. The stores' new trims of native memory took 4.8 ms at most in a drill of one group at 20,000 a second, which lost nobody.
+Not ruled out: that the processes of 9dd0aac1 have more hiccups at the full peak. Three runs of each cannot tell that from the machine.

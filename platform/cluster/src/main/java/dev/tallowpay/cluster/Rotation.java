@@ -60,7 +60,7 @@ public final class Rotation {
                 // The same key may have been copied here again, after it came into use.
                 if (!Arrays.equals(next, folder.read(files.current()))) {
                     folder.write(files.previous(), folder.read(files.current()));
-                    noteReplaced();
+                    noteReplaced(folder.read(files.current()));
                 }
                 folder.rename(files.next(), files.current());
             } else if (!Arrays.equals(next, folder.read(files.current()))) {
@@ -76,7 +76,7 @@ public final class Rotation {
             if (Files.exists(files.next()) && outgoing().isEmpty()) {
                 throw new InputException(files.next() + " is not in use yet; finish that rotation first");
             }
-            folder.delete(files.previous());
+            dropPrevious();
             return Secrets.accepted(files.current()).stream()
                     .map(RotatingKey::fingerprint)
                     .toList();
@@ -110,13 +110,28 @@ public final class Rotation {
         return folder.read(files.next());
     }
 
-    private void noteReplaced() {
+    /** A restore or release 0.4.0 may have put it there, without a note. A leaked key must go even if the disk is full. */
+    private void dropPrevious() {
+        try {
+            if (Files.exists(files.previous())) {
+                byte[] previous = folder.read(files.previous());
+                if (!Arrays.equals(previous, folder.read(files.current()))) {
+                    noteReplaced(previous);
+                }
+            }
+        } finally {
+            folder.delete(files.previous());
+        }
+    }
+
+    private void noteReplaced(byte[] key) {
         try {
             if (files.current().equals(folder.tokenKey())) {
-                new ReplacedKeys(files.current()).add(RotatingKey.fingerprint(folder.read(files.current())));
+                new ReplacedKeys(files.current()).add(RotatingKey.fingerprint(key));
             }
         } catch (IOException e) {
-            throw new ClusterException("cannot write to " + folder.dir(), e);
+            throw new ClusterException(
+                    "cannot note the old key in " + folder.dir() + ", for gateways whose hosts miss its retirement", e);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.ReplacedKeys;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.LineageFile;
@@ -83,6 +84,10 @@ public final class Seeding implements AutoCloseable {
                 .without(retired)
                 .orElseGet(TokenKeyFiles::fresh)
                 .writeTo(folder);
+        // Another host may be restored without word of these, and its gateways will ask.
+        for (String key : retired) {
+            new ReplacedKeys(folder.tokenKey()).add(key);
+        }
     }
 
     public List<Slot> stores() {

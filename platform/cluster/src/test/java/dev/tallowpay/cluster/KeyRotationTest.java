@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.ReplacedKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,29 @@ class KeyRotationTest {
         rotation.retire();
         rotation.rotate();
         assertThat(accepted()).containsExactly(THIRD, SECOND);
+    }
+
+    /** So it is after a restore, or after a rotation by release 0.4.0. */
+    @Test
+    void aRetirementIsNotedWhoeverBeganTheRotation() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        Files.writeString(dir.resolve("token.key.previous"), SECOND);
+
+        rotation.retire();
+
+        assertThat(new ReplacedKeys(dir.resolve("token.key")).read())
+                .containsExactly(RotatingKey.fingerprint(SECOND.getBytes(UTF_8)));
+    }
+
+    @Test
+    void aKeyIsRetiredEvenIfThatCannotBeNoted() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        Files.writeString(dir.resolve("token.key.previous"), SECOND);
+        Files.createDirectory(dir.resolve("replaced-token-keys.draft"));
+
+        assertThatThrownBy(rotation::retire).hasMessageContaining("cannot note");
+
+        assertThat(accepted()).doesNotContain(SECOND);
     }
 
     @Test

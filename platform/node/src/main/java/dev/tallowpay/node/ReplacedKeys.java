@@ -12,10 +12,12 @@ import java.util.stream.Stream;
 public record ReplacedKeys(Path tokenKey) {
     /** The caller holds the folder's lock. */
     public void add(String fingerprint) throws IOException {
-        List<String> all = Stream.concat(read().stream(), Stream.of(fingerprint))
-                .distinct()
-                .toList();
-        Folders.replace(file(), String.join("\n", all).getBytes(StandardCharsets.UTF_8));
+        List<String> noted = read();
+        if (!noted.contains(fingerprint)) {
+            List<String> all =
+                    Stream.concat(noted.stream(), Stream.of(fingerprint)).toList();
+            Folders.replace(file(), String.join("\n", all).getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     public List<String> read() {

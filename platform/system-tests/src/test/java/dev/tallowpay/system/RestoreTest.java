@@ -232,6 +232,10 @@ class RestoreTest extends CommandTest {
         assertThat(restoredKeys("ann", old, "new").fingerprints())
                 .hasSize(1)
                 .doesNotContainAnyElementsOf(leaked.fingerprints());
+        assertThat(dir.resolve("new/replaced-token-keys"))
+                .as("for a gateway whose host was restored without word of it")
+                .content()
+                .contains(leaked.fingerprints());
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class AcceptedLoss {
     private static final String LOST = "history_lost";
     private static final Duration REST = Duration.ofSeconds(1);
     private static final int READINGS = 10;
+    private static final int TELLINGS = 10;
 
     private final Cluster cluster;
 
@@ -44,15 +45,36 @@ public final class AcceptedLoss {
         if (group < 0 || group >= groups.count()) {
             throw new InputException("there is no store group " + group);
         }
-        if (groups.says(group, LOST)) {
-            Folders.replace(unbooked, new byte[0]);
-        }
+        noteLoss(groups, group);
         if (groups.says(group, LOST) || groups.says(group, "awaits_comparison")) {
-            groups.write(group, "accept-loss");
+            tellLeader(group);
         } else if (!Files.exists(unbooked)) {
             throw new InputException("store group " + group + " knows of no lost history");
         }
         return Files.exists(unbooked);
+    }
+
+    private void noteLoss(Groups groups, int group) throws IOException {
+        if (groups.says(group, LOST)) {
+            Folders.replace(unbooked, new byte[0]);
+        }
+    }
+
+    /** A group that has lost history holds an election first. */
+    private void tellLeader(int group) throws IOException {
+        for (int telling = 1; ; telling++) {
+            try {
+                Groups groups = new Groups(cluster);
+                noteLoss(groups, group);
+                groups.write(group, "accept-loss");
+                return;
+            } catch (IOException e) {
+                if (telling == TELLINGS) {
+                    throw e;
+                }
+                LockSupport.parkNanos(REST.toNanos());
+            }
+        }
     }
 
     /** Returns the money that the loss made from nowhere; negative if it took some away. */

@@ -12,6 +12,9 @@ import java.util.Set;
  * the {@link Watermark} shows that terms are forgotten, or if both of a leader's followers were starting at once.
  */
 final class ForgottenTerms {
+    /** More terms than pass between two writes: days of nothing but elections. */
+    private static final long LEAP = 1 << 20;
+
     private final Raft raft;
     private final int self;
     private final Watermark watermark;
@@ -47,6 +50,22 @@ final class ForgottenTerms {
         if (raft.state() == Raft.State.LEADER && !last.covers(reached)) {
             enter(self, Math.max(reached.term(), raft.term() + 1));
         }
+    }
+
+    /**
+     * For a leader that is to accept a loss. The lost history may have reached later terms than anybody here knows, and a
+     * caller that remembers one would report the loss again. So the acceptance is written far beyond them, and no earlier
+     * than the clock's milliseconds, since an acceptance may be among what is lost. A wrong clock costs at most a needless stop.
+     *
+     * @return whether this replica has given up its term for that, so that the next leader must be asked
+     */
+    boolean leap() {
+        long beyond = watermark.position().term() + LEAP;
+        if (raft.term() >= beyond) {
+            return false;
+        }
+        enter(self, Math.max(beyond, System.currentTimeMillis()));
+        return true;
     }
 
     /** A message of no kind only tells the term. */

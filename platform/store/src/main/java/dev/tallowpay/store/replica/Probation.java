@@ -11,6 +11,7 @@ import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
+import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Parcel;
@@ -18,6 +19,7 @@ import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.StateMachine;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,6 +37,10 @@ final class Probation implements Service {
             .setDecision(Decision.newBuilder().setState(Decision.State.HISTORY_LOST))
             .build()
             .toByteArray());
+    private static final byte[] ACCEPTANCE = StoreRequest.newBuilder()
+            .setAcceptLoss(AcceptLoss.getDefaultInstance())
+            .build()
+            .toByteArray();
 
     private final Node node;
     private final Raft raft;
@@ -123,7 +129,7 @@ final class Probation implements Service {
         if (!inDoubt()
                 && !lacksWatermark()
                 && !withholdsPrices(call)
-                && !(StateMachine.isDelivery(call.body()) && Agreement.lostHistory(state.get()))) {
+                && !(concernsALoss(call) && Agreement.lostHistory(state.get()))) {
             replica.call(call, done);
             return;
         }
@@ -132,6 +138,10 @@ final class Probation implements Service {
         } catch (InvalidProtocolBufferException malformed) {
             replica.call(call, done);
         }
+    }
+
+    private static boolean concernsALoss(Call call) {
+        return StateMachine.isDelivery(call.body()) || Arrays.equals(call.body(), ACCEPTANCE);
     }
 
     private void restrict(Call call, StoreRequest request, Consumer<Reply> done) {
@@ -152,6 +162,10 @@ final class Probation implements Service {
                 replica.call(call, done);
             }
             case ACCEPT_LOSS -> {
+                if (open.getAsBoolean() && lostHistory() && forgottenTerms.leap()) {
+                    done.accept(NOT_YET);
+                    return;
+                }
                 long term = raft.term();
                 // Or a power cut would bring the old watermark back, and the loss with it.
                 watermark.syncNextWrite();

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster's only group, whose data folders go back to copies. */
 class WatermarkTest {
@@ -75,14 +77,7 @@ class WatermarkTest {
 
     @Test
     void aReplicaThatWentOnFromOldDataDoesNotOverwriteTheNewestThatHadCrashed() throws IOException {
-        write("second");
-        awaitFollowers();
-        restartAll(replica -> {
-            copy(replica, "newest");
-            putBack(replica, "old");
-        });
-        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
-        awaitFollowers();
+        goOnFromOldData();
 
         restartAll(replica -> {
             if (replica.self().index() < 2) {
@@ -96,14 +91,7 @@ class WatermarkTest {
 
     @Test
     void withoutWatermarksNeitherSideIsOverwritten() throws IOException {
-        write("second");
-        awaitFollowers();
-        restartAll(replica -> {
-            copy(replica, "newest");
-            putBack(replica, "old");
-        });
-        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
-        awaitFollowers();
+        goOnFromOldData();
 
         restartAll(replica -> {
             loseWatermark(replica);
@@ -129,14 +117,7 @@ class WatermarkTest {
 
     @Test
     void newestDataThatIsPutBackAloneBesideTheRunningForkIsNotOverwritten() throws IOException {
-        write("second");
-        awaitFollowers();
-        restartAll(replica -> {
-            copy(replica, "newest");
-            putBack(replica, "old");
-        });
-        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
-        awaitFollowers();
+        goOnFromOldData();
         restartAll(this::loseWatermark);
         shard.count();
         awaitFollowers();
@@ -157,20 +138,40 @@ class WatermarkTest {
     @Test
     void aCallerThatComesLateStopsTheGroupBeforeItsOwnWrite() throws IOException {
         write("lost");
-        Map<String, Object> before = shard.statusOfLeader();
-        var landmark =
-                new Landmark(1, (Long) before.getOrDefault("term", 0L), (Long) before.getOrDefault("commit", 0L));
-        restartAll(replica -> {
-            putBack(replica, "old");
-            loseWatermark(replica);
-        });
-        shard.count();
+        Landmark lost = landmark();
+        putBackWholeHosts("old");
 
-        for (TestReplica replica : shard.replicas()) {
-            replica.loop().execute(() -> replica.recollections().takeBack(landmark));
-        }
+        handBack(lost);
 
         assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+    }
+
+    @Test
+    void aCallerThatMissedTheAcceptanceStopsNothing() throws IOException {
+        Landmark missed = acceptALossThatReachesFurtherThanItsWitnessKnows();
+
+        handBack(missed);
+
+        assertThat(write("accepted")).isEqualTo(Decision.State.APPLIED);
+        restartAll(_ -> {});
+        assertThat(write("restarted")).isEqualTo(Decision.State.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "accepted"})
+    void aSecondLossIsHeededAndCanBeAccepted(String copy) throws IOException {
+        Landmark missed = acceptALossThatReachesFurtherThanItsWitnessKnows();
+        restartAll(replica -> copy(replica, "accepted"));
+        write("lost again");
+        Landmark second = landmark();
+        putBackWholeHosts(copy);
+
+        handBack(copy.equals("old") ? missed : second);
+
+        assertThat(write("lost again")).isEqualTo(Decision.State.HISTORY_LOST);
+        shard.ask(ProbationTest.ACCEPT_LOSS);
+        handBack(second);
+        assertThat(write("lost again")).isEqualTo(Decision.State.APPLIED);
     }
 
     @Test
@@ -182,6 +183,53 @@ class WatermarkTest {
         shard.ask(ProbationTest.ACCEPT_LOSS);
 
         assertThat(shard.replicas()).anyMatch(replica -> replica.synced.contains(watermarkOf(replica)));
+    }
+
+    /** Leaves a copy of the newest data, which has the key "second". */
+    private void goOnFromOldData() throws IOException {
+        write("second");
+        awaitFollowers();
+        restartAll(replica -> {
+            copy(replica, "newest");
+            putBack(replica, "old");
+        });
+        assertThat(write("second")).isEqualTo(Decision.State.HISTORY_LOST);
+        awaitFollowers();
+    }
+
+    /** Returns the end of what was lost. */
+    private Landmark acceptALossThatReachesFurtherThanItsWitnessKnows() throws IOException {
+        write("lost");
+        Landmark known = landmark();
+        for (int election = 0; election < 4; election++) {
+            restartAll(_ -> {});
+            write("lost" + election);
+        }
+        Landmark end = landmark();
+        putBackWholeHosts("old");
+        handBack(known);
+        assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+        shard.ask(ProbationTest.ACCEPT_LOSS);
+        return end;
+    }
+
+    private Landmark landmark() {
+        Map<String, Object> status = shard.statusOfLeader();
+        return new Landmark(1, (Long) status.getOrDefault("term", 0L), (Long) status.getOrDefault("commit", 0L));
+    }
+
+    private void handBack(Landmark landmark) {
+        for (TestReplica replica : shard.replicas()) {
+            replica.loop().execute(() -> replica.recollections().takeBack(landmark));
+        }
+    }
+
+    private void putBackWholeHosts(String name) throws IOException {
+        restartAll(replica -> {
+            putBack(replica, name);
+            loseWatermark(replica);
+        });
+        shard.count();
     }
 
     private Path watermarkOf(TestReplica replica) {

@@ -3,8 +3,10 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.rpc.Landmark;
 import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Recollections;
 import dev.tallowpay.rpc.Tier;
+import java.util.stream.Stream;
 
 /**
  * Raises the {@link Watermark} to what the callers {@linkplain Recollections recollect}, which outlasts a host that goes back
@@ -15,7 +17,7 @@ final class Hearing {
     /** A caller that is looking for a leader dials ten times a second. */
     private static final int LEAST_TICKS = 5;
 
-    /** Any other dials once a second. A ledger that takes longer is down or cut off, and must not stop the group. */
+    /** Any other dials once a second. One that takes longer is down or cut off, and must not stop the group. */
     private static final int MOST_TICKS = 25;
 
     private final Node node;
@@ -31,7 +33,7 @@ final class Hearing {
         this.watermark = watermark;
         this.cluster = cluster;
         landmark = new Landmark(cluster, 0, 0);
-        over = node.roster().tier(Tier.LEDGER).isEmpty();
+        over = witnesses(node).findAny().isEmpty();
         node.recollections().announce(this::landmark);
         hear();
     }
@@ -48,11 +50,15 @@ final class Hearing {
     }
 
     void tick() {
-        over = over || ++ticks >= MOST_TICKS || (ticks >= LEAST_TICKS && everyLedgerHasSpoken());
+        over = over || ++ticks >= MOST_TICKS || (ticks >= LEAST_TICKS && everyCallerHasSpoken());
     }
 
-    private boolean everyLedgerHasSpoken() {
-        return node.callers().heard().containsAll(node.roster().tier(Tier.LEDGER));
+    private boolean everyCallerHasSpoken() {
+        return witnesses(node).allMatch(node.callers().heard()::contains);
+    }
+
+    private static Stream<Peer> witnesses(Node node) {
+        return Stream.of(Tier.LEDGER, Tier.PRICING).flatMap(tier -> node.roster().tier(tier).stream());
     }
 
     private Landmark landmark() {

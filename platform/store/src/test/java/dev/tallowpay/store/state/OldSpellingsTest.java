@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import static dev.tallowpay.store.state.Build.closeKey;
 import static dev.tallowpay.store.state.Build.lookUpKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.store.api.Decision;
 import java.io.IOException;
@@ -17,17 +18,36 @@ class OldSpellingsTest {
     @Test
     void aReplayedCommandOfRelease040MeansWhatItDidThere(@TempDir Path folder) throws IOException {
         try (Replica rebuilt = new Replica(folder, 0, 1)) {
-            rebuilt.state().beganInFormat1();
-            rebuilt.beginTerm();
-            while (OldSpellings.possibleIn(rebuilt.state().status())) {
-                rebuilt.state().maintain();
-            }
+            replayAQuotedCloseOfRelease040(rebuilt);
 
-            rebuilt.decide(closeKey(BOB, "order-1 "));
-
-            assertThat(rebuilt.decide(lookUpKey(BOB, "order-1")).getState()).isEqualTo(Decision.State.CLOSED);
+            assertThat(stateOfTheBareKey(rebuilt)).isEqualTo(Decision.State.CLOSED);
             rebuilt.reopen();
-            assertThat(rebuilt.decide(lookUpKey(BOB, "order-1")).getState()).isEqualTo(Decision.State.CLOSED);
+            assertThat(stateOfTheBareKey(rebuilt)).isEqualTo(Decision.State.CLOSED);
         }
+    }
+
+    /** A known issue, and the price of the test above: see journal/store-quoted-key-answers-for-bare-key.md. */
+    @Test
+    void expectedToFailAKeyThatWasClosedInQuotesLeavesTheBareKeyOpen(@TempDir Path folder) throws IOException {
+        try (Replica rebuilt = new Replica(folder, 0, 1)) {
+            replayAQuotedCloseOfRelease040(rebuilt);
+            Decision.State bare = stateOfTheBareKey(rebuilt);
+
+            assertThatThrownBy(() -> assertThat(bare).isEqualTo(Decision.State.OPEN))
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    private static void replayAQuotedCloseOfRelease040(Replica rebuilt) {
+        rebuilt.state().beganInFormat1();
+        rebuilt.beginTerm();
+        while (OldSpellings.possibleIn(rebuilt.state().status())) {
+            rebuilt.state().maintain();
+        }
+        rebuilt.decide(closeKey(BOB, "order-1 "));
+    }
+
+    private static Decision.State stateOfTheBareKey(Replica replica) {
+        return replica.decide(lookUpKey(BOB, "order-1")).getState();
     }
 }

@@ -374,7 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Replays pass the bound](load-replays-pass-the-bound.md)
 - [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
 - [Gaps in the watermarks and the callers' word](store-watermark-gaps.md)
-- [A caller that missed `accept-loss` stops the group again](core-late-witness-revives-accepted-loss.md)
+- [A caller that missed `accept-loss` stopped the group again](core-late-witness-revives-accepted-loss.md)
 - [A group that had lost history gave out its old prices](record-lost-history-sells-at-old-price.md)
 - [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
 - [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
@@ -409,3 +409,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Three leads in the adapters and nginx](adapters-three-leads.md)
 - [A refusal inside an include became 200 with a cut page](clients-servlet-include-refusal-is-200.md)
 - [The filter changed what plain servlets do](clients-servlet-async-context-differs.md)
+- [A group that had gone back did not wait for its pricing nodes](core-pricing-witness-not-awaited.md)
+- [A key that is paid again after `accept-loss` shares its order id](ops-paid-again-shares-order-id.md)
+- [On data of 0.3.0, a key that was quoted with spaces answers for the bare key](store-quoted-key-answers-for-bare-key.md)
+- [Four leads around lost history that led to no change](store-witness-leads.md)

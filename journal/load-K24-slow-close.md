@@ -21,7 +21,7 @@ under 500 requests a second, and the audit sends 1,200.
 
 **Fix.** For 2 s after a silence that may have lost callers, an unmarked write that is refused counts as in doubt.
 
-**Test.** `ClosingTest.aDoubtThatTheGatewaysLostInACrashStillEndsInTime`. Before, 25 to 39 of 157 keys were late in each of its three cases, the last after 22 s. The audit was not run again.
+**Test.** `ClosingTest.aDoubtThatTheGatewaysLostInACrashStillEndsInTime`. Before, 25 to 39 of 157 keys were late in each of its three cases, the last after 22 s. One audit of `tier-crashes` and `kill-all`, on 6 cores of a busy machine, then closed 348 keys, the slowest in 9.7 s. It failed on [slow refusals](load-K22-slow-refusals.md), with 265 and 442 ms.
 
 **Cost.** If a stall begins within those 2 s and all callers close their refused keys, the true doubts end after 13 s, not 2. A caller whose retry comes later than 2 s is still taken for merely refused.
 

@@ -8,7 +8,7 @@ import java.util.Map;
  * Whether a shard and the others hold the same history of settlement.
  *
  * @param shards how many it has heard of, itself included
- * @param comparedTerm the last term in which it has compared with all of them
+ * @param comparedTerm the last term in which it has compared with all of them, and heard where they believe its slots to be
  * @param witnesses the shards that recollect something which this one lacks
  * @param losers the shards that lack something which this one recollects
  */

@@ -70,8 +70,8 @@ final class Inbox {
             }
             epoch = send.epoch();
         }
-        // A comparison follows each election, so a shard that was rolled back to before a move hears of it again.
-        ByteString news = misdirected || sends.isEmpty() ? shard.news() : ByteString.EMPTY;
+        // A shard asks after each election, so one that was rolled back to before a move hears of it again.
+        ByteString news = misdirected || sends.isEmpty() || parcel.getAsksPlacement() ? shard.news() : ByteString.EMPTY;
         Receipt.Builder receipt = Receipt.newBuilder()
                 .setSource(parcel.getSource())
                 .setDestination(shard.number())

@@ -25,6 +25,10 @@ final class Link {
     private Mark acknowledged;
     private long epochTerm;
     private long comparedTerm;
+
+    /** Only a receipt tells where slots have gone. This is not stored, and decides nothing that is. */
+    private long receiptTerm;
+
     private @Nullable Recollection unmet;
     private boolean otherLostHistory;
     private LinkRecord saved;
@@ -82,7 +86,8 @@ final class Link {
         received.add(epoch, sequence);
     }
 
-    void acknowledge(Mark mark) {
+    void acknowledge(Mark mark, long term) {
+        receiptTerm = term;
         if (mark.getSequence() > acknowledged.getSequence()) {
             acknowledged = mark;
         }
@@ -112,7 +117,11 @@ final class Link {
     }
 
     long comparedTerm() {
-        return comparedTerm;
+        return Math.min(comparedTerm, receiptTerm);
+    }
+
+    boolean hadReceiptIn(long term) {
+        return receiptTerm == term;
     }
 
     boolean lostHistory() {
@@ -125,7 +134,7 @@ final class Link {
 
     /** A disagreement is compared again and again, so that it ends once its cause has. */
     boolean needsComparing(long term) {
-        return comparedTerm != term || lostHistory() || otherLostHistory;
+        return comparedTerm() != term || lostHistory() || otherLostHistory;
     }
 
     void acceptLoss() {

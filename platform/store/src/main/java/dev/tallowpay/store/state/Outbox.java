@@ -128,7 +128,8 @@ final class Outbox {
                 .setSource(shard.number())
                 .setDestination(destination)
                 .setFirstSequence(streams.of(destination).acknowledgedThrough() + 1)
-                .setRecollection(links.with(destination).recollection());
+                .setRecollection(links.with(destination).recollection())
+                .setAsksPlacement(!links.with(destination).hadReceiptIn(links.term()));
     }
 
     void acknowledge(Receipts receipts) {
@@ -149,7 +150,7 @@ final class Outbox {
         placements.forEach(shard::learn);
         for (Receipt receipt : receipts.getReceiptsList()) {
             streams.of(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
-            links.with(receipt.getDestination()).acknowledge(markOf(receipt));
+            links.with(receipt.getDestination()).acknowledge(markOf(receipt), links.term());
             if (receipt.hasRecollection()) {
                 links.compare(receipt.getDestination(), receipt.getRecollection());
             }

@@ -1,19 +1,20 @@
 package dev.tallowpay.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.raft.sim.Mutant;
 import dev.tallowpay.store.api.Advance;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,15 +98,22 @@ class MoveSimulationTest {
                         .build());
     }
 
+    /** In a seed, a check of the books may come upon the bug before any caller does. */
     private static void assertACallerIsWronged(UnaryOperator<StoreRequest> bug) {
-        assertThatThrownBy(() -> {
-                    for (long seed = 1; seed <= 20; seed++) {
-                        try (MoveSimulation simulation = new MoveSimulation(seed, bug)) {
-                            simulation.run();
-                        }
-                    }
-                })
-                .isInstanceOf(AssertionError.class)
-                .hasStackTraceContaining(MoveCallers.class.getName());
+        assertThat(LongStream.rangeClosed(1, 20).anyMatch(seed -> wrongsACaller(seed, bug)))
+                .as("a caller is wronged")
+                .isTrue();
+    }
+
+    private static boolean wrongsACaller(long seed, UnaryOperator<StoreRequest> bug) {
+        try (MoveSimulation simulation = new MoveSimulation(seed, bug)) {
+            simulation.run();
+            return false;
+        } catch (AssertionError e) {
+            return Stream.of(e.getStackTrace())
+                    .anyMatch(frame -> frame.getClassName().equals(MoveCallers.class.getName()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -1,0 +1,66 @@
+package dev.tallowpay.store.state;
+
+import static dev.tallowpay.store.state.Build.acknowledge;
+import static dev.tallowpay.store.state.Build.deliver;
+import static dev.tallowpay.store.state.Build.lookUpKey;
+import static dev.tallowpay.store.state.Build.once;
+import static dev.tallowpay.store.state.Build.pull;
+import static dev.tallowpay.store.state.Build.transfer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Pulled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shard 0 goes back to before it gave a slot to shard 1. */
+class RolledBackSourceTest {
+    private static final String EARLY = "merchant:early";
+    private static final String LATE = "merchant:late";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itHasNotComparedUntilItKnowsOfTheMove(boolean creditWaits, @TempDir Path dir) throws IOException {
+        try (Replica source = new Replica(dir.resolve("0"), 0, 1);
+                Replica target = new Replica(dir.resolve("1"), 1, 1)) {
+            move(source, target, EARLY);
+            if (creditWaits) {
+                source.decide(transfer("shopper:stayed", once("k"), EARLY, 5));
+            }
+            source.state().checkpoint(dir.resolve("copy"));
+            move(source, target, LATE);
+            source.state().restore(dir.resolve("copy"), () -> false);
+            source.beginTerm();
+            target.beginTerm();
+
+            carry(target, source);
+            assertThat(hasCompared(source)).isFalse();
+
+            carry(source, target);
+            assertThat(hasCompared(source)).isTrue();
+            assertThat(source.ask(lookUpKey(LATE, "k")).hasNotHere()).isTrue();
+        }
+    }
+
+    private static void move(Replica source, Replica target, String owner) {
+        var carrier = new Carrier(source, target);
+        carrier.give(Stream.of(owner));
+        carrier.finish();
+    }
+
+    private static void carry(Replica from, Replica to) {
+        Pulled pulled = from.ask(pull(0)).getPulled();
+        for (Parcel parcel : Stream.concat(pulled.getParcelsList().stream(), pulled.getComparisonsList().stream())
+                .toList()) {
+            from.ask(acknowledge(to.ask(deliver(parcel)).getReceipts().getReceiptsList()));
+        }
+    }
+
+    private static boolean hasCompared(Replica shard) {
+        return Agreement.compared(shard.state().status(), shard.state().appliedTerm(), 2);
+    }
+}

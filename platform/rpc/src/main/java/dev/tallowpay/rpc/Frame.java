@@ -43,8 +43,7 @@ sealed interface Frame {
             case Proof.TYPE -> new Proof(take(in, Handshake.NONCE_BYTES), rest(in));
             case Ping.TYPE -> Ping.read(in);
             case Reached.TYPE -> new Reached(landmark(in));
-            case Pong.TYPE ->
-                new Pong(in.getLong(), in.getLong(), Standing.values()[in.get()], in.hasRemaining() ? in.getLong() : 0);
+            case Pong.TYPE -> Pong.read(in);
             case Notice.TYPE -> new Notice(Standing.values()[in.get()]);
             case Request.TYPE -> Request.read(in);
             case Response.TYPE -> Response.read(in);
@@ -153,8 +152,18 @@ sealed interface Frame {
         }
     }
 
-    /** {@code process} says whose clock it is. Release 0.4.0 leaves it out, which is read as 0. */
-    record Pong(long pingSentAt, long sentAt, Standing standing, long process) implements Frame {
+    /**
+     * Release 0.4.0 leaves out the last two.
+     *
+     * @param process says whose clock it is
+     * @param stoodStillAfter see {@link Standstills#latestAfter}
+     */
+    record Pong(
+            long pingSentAt,
+            long sentAt,
+            Standing standing,
+            long process,
+            @Nullable Long stoodStillAfter) implements Frame {
         static final byte TYPE = 4;
 
         @Override
@@ -164,6 +173,23 @@ sealed interface Frame {
                     .putLong(sentAt)
                     .put((byte) standing.ordinal())
                     .putLong(process);
+            if (stoodStillAfter != null) {
+                out.putLong(stoodStillAfter);
+            }
+        }
+
+        static Pong read(ByteBuffer in) {
+            return new Pong(
+                    in.getLong(),
+                    in.getLong(),
+                    Standing.values()[in.get()],
+                    in.hasRemaining() ? in.getLong() : 0,
+                    in.hasRemaining() ? in.getLong() : null);
+        }
+
+        /** Whether the callee reads the caller's own clock, as the nodes of one machine do. */
+        boolean onCallersClock(long readAt) {
+            return pingSentAt - sentAt < Standstills.LEAST_NANOS && sentAt - readAt < Standstills.LEAST_NANOS;
         }
     }
 

@@ -77,7 +77,12 @@ final class Incoming extends Connection {
         pings++;
         previousPingAt = lastPingAt;
         lastPingAt = heardAt;
-        send(new Frame.Pong(ping.sentAt(), heardAt, listener.standing(), PROCESS));
+        send(new Frame.Pong(
+                ping.sentAt(),
+                heardAt,
+                listener.standing(),
+                PROCESS,
+                loop.standstills().latestAfter()));
     }
 
     private void challenge(Frame.Hello first) {

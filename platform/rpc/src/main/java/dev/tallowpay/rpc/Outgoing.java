@@ -187,6 +187,10 @@ final class Outgoing extends Connection {
     private void onPong(Frame.Pong pong, long now) {
         standing = pong.standing();
         heartbeat.roundTrip(now - pong.pingSentAt());
+        // A node that calls only its own machine's has no other way to know.
+        if (pong.stoodStillAfter() != null && pong.onCallersClock(now)) {
+            loop.standstills().provedSince(pong.stoodStillAfter());
+        }
         if (peerClock == null) {
             PeerClock earlier = link.clockOf(pong.process());
             if (earlier != null) {

@@ -3,6 +3,7 @@ package dev.tallowpay.rpc;
 import dev.tallowpay.overload.Clock;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The times that this node's clocks have all stood still, as in a virtual machine that was paused without its knowledge.
@@ -14,7 +15,7 @@ final class Standstills {
 
     private final Clock clock;
     private Runnable listener = () -> {};
-    private boolean any;
+    private @Nullable Long latestAfter;
 
     /** At first the start, since what a peer knows from before then is of another process. */
     private long noticedAt;
@@ -32,7 +33,7 @@ final class Standstills {
     void provedSince(long instant) {
         long now = clock.nanos();
         if (instant - noticedAt > 0 && now - instant >= 0) {
-            any = true;
+            latestAfter = instant;
             noticedAt = now;
             System.getLogger(Standstills.class.getName())
                     .log(Level.WARNING, "this machine's clocks have stood still; dropping the calls from before then");
@@ -40,7 +41,13 @@ final class Standstills {
         }
     }
 
+    /** An instant from before the latest standstill; null if there was none. */
+    @Nullable
+    Long latestAfter() {
+        return latestAfter;
+    }
+
     boolean anySince(long instant) {
-        return any && noticedAt - instant >= 0;
+        return latestAfter != null && noticedAt - instant >= 0;
     }
 }

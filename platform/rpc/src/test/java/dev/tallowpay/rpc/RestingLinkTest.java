@@ -85,11 +85,11 @@ class RestingLinkTest {
     @Test
     void aLaterClockOnANewConnectionShowsOurStandstillOnlyIfItIsTheSameProcess() {
         long day = 86_400 * SECOND;
-        reconnect(new Frame.Pong(loop.nanos(), loop.nanos(), Standing.SERVING, 1));
-        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + day, Standing.SERVING, 2));
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos(), Standing.SERVING, 1, null));
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + day, Standing.SERVING, 2, null));
         assertThat(loop.missedTimeSince(start)).isFalse();
 
-        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + 2 * day, Standing.SERVING, 2));
+        reconnect(new Frame.Pong(loop.nanos(), loop.nanos() + 2 * day, Standing.SERVING, 2, null));
         assertThat(loop.missedTimeSince(start)).isTrue();
     }
 
@@ -118,6 +118,6 @@ class RestingLinkTest {
     }
 
     private Frame.Pong pong() {
-        return new Frame.Pong(start, start, Standing.SERVING, 1);
+        return new Frame.Pong(start, start, Standing.SERVING, 1, null);
     }
 }

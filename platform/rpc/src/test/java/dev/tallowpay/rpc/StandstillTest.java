@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +74,27 @@ class StandstillTest {
 
         assertThat(missedTimeSince(before)).isTrue();
         assertThat(missedTimeSince(between)).isFalse();
+    }
+
+    @Test
+    void aCallerOnTheSameMachineHearsOfItBeforeItsNextCall() {
+        long before = pricing.loop().nanos();
+
+        ping(new PeerClock.Estimate(before + Duration.ofHours(1).toNanos(), before));
+        awaitAnswer();
+
+        assertThat(CompletableFuture.supplyAsync(() -> gateway.loop().missedTimeSince(before), gateway.loop())
+                        .join())
+                .isTrue();
+    }
+
+    @Test
+    void aCalleeWhoseClockDiffersIsOnAnotherMachine() {
+        long second = Duration.ofSeconds(1).toNanos();
+
+        assertThat(List.of(-second, 5L, second))
+                .map(stamp -> new Frame.Pong(0, stamp, Standing.SERVING, 1, 0L).onCallersClock(10))
+                .containsExactly(false, true, false);
     }
 
     /** As it is read from a connection. */

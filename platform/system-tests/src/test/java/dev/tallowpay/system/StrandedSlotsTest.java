@@ -18,7 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The target of a second growth goes back to before it got any slot. */
+/** The target of a growth goes back to before it got any slot. */
 class StrandedSlotsTest extends CommandTest {
     private static final List<String> SHOPPERS =
             IntStream.range(0, 24).mapToObj(n -> "shopper:s" + n).toList();
@@ -29,25 +29,13 @@ class StrandedSlotsTest extends CommandTest {
     void acceptingTheLossBringsItsSlotsBackAsTheyLeftTheirLastHolders() throws IOException {
         try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
             Cluster control = cluster.control();
-            MERCHANTS.forEach(id -> cluster.write("merchant:" + id, "PUT /v1/products/tea", "price", "{\"price\": 1}"));
+            setPrices(cluster);
             checkOut(cluster, "first", false);
             new Reshaping(control, withGroups(2), Set.of(), _ -> {}).run();
             Placement between = Placement.of(Cluster.open(control.dir()).slotTable());
             checkOut(cluster, "second", false);
 
-            Reshaping interrupted = new Reshaping(control, withGroups(3), Set.of(), said -> {
-                if (said.startsWith("Moving")) {
-                    throw new CancellationException();
-                }
-            });
-            assertThatThrownBy(interrupted::run).isInstanceOf(CancellationException.class);
-            List<Slot> target = control.slots(Tier.STORE).subList(6, 9);
-            control.stop(target);
-            for (Slot store : target) {
-                Folders.copy(control.dataDir(store), dir.resolve(store.name()));
-            }
-            control.up();
-            new Reshaping(control, withGroups(3), Set.of(), _ -> {}).run();
+            List<Slot> target = growAfterCopying(control, 3, 2);
             Placement after = Placement.of(Cluster.open(control.dir()).slotTable());
             assertThat(SHOPPERS.stream()
                             .filter(shopper -> after.shardOf(shopper) == 2)
@@ -55,11 +43,7 @@ class StrandedSlotsTest extends CommandTest {
                     .contains(0, 1);
             assertThat(MERCHANTS).anyMatch(id -> after.shardOf("merchant:" + id) == 2);
 
-            control.stop(target);
-            for (Slot store : target) {
-                Folders.delete(control.dataDir(store));
-                Folders.copy(dir.resolve(store.name()), control.dataDir(store));
-            }
+            putBack(control, target);
             assertThatThrownBy(control::up).hasMessageContaining("Store group 2 has lost history");
             tallowpay("accept-loss", "--dir", control.dir(), 2).ok();
 
@@ -69,6 +53,53 @@ class StrandedSlotsTest extends CommandTest {
             assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
             control.up();
         }
+    }
+
+    @Test
+    void aSourceThatWentBackWithItMakesItsMoveAgain() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            Cluster control = cluster.control();
+            setPrices(cluster);
+            checkOut(cluster, "first", false);
+
+            putBack(control, growAfterCopying(control, 2, 0));
+            assertThatThrownBy(control::up).hasMessageContaining("Store group 1 has lost history");
+            tallowpay("accept-loss", "--dir", control.dir(), 1).ok();
+
+            checkOut(cluster, "first", true);
+            checkOut(cluster, "second", false);
+            assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
+        }
+    }
+
+    /** Copies the replicas of that group and all later ones just before the first move, and returns them. */
+    private List<Slot> growAfterCopying(Cluster control, int groups, int firstCopied) throws IOException {
+        Reshaping interrupted = new Reshaping(control, withGroups(groups), Set.of(), said -> {
+            if (said.startsWith("Moving")) {
+                throw new CancellationException();
+            }
+        });
+        assertThatThrownBy(interrupted::run).isInstanceOf(CancellationException.class);
+        List<Slot> copied = control.slots(Tier.STORE).subList(3 * firstCopied, 3 * groups);
+        control.stop(copied);
+        for (Slot store : copied) {
+            Folders.copy(control.dataDir(store), dir.resolve(store.name()));
+        }
+        control.up();
+        new Reshaping(control, withGroups(groups), Set.of(), _ -> {}).run();
+        return copied;
+    }
+
+    private void putBack(Cluster control, List<Slot> stores) throws IOException {
+        control.stop(stores);
+        for (Slot store : stores) {
+            Folders.delete(control.dataDir(store));
+            Folders.copy(dir.resolve(store.name()), control.dataDir(store));
+        }
+    }
+
+    private static void setPrices(TestCluster cluster) {
+        MERCHANTS.forEach(id -> cluster.write("merchant:" + id, "PUT /v1/products/tea", "price", "{\"price\": 1}"));
     }
 
     private static void checkOut(TestCluster cluster, String key, boolean replayed) {

@@ -17,6 +17,7 @@ import java.util.List;
 /**
  * Slots that were given to a group which has since gone back to before that, so that nobody serves them. Each gets the data
  * that it had when it left its last holder. Slots only move upwards, so that is the highest of those that have any.
+ * If the giver has gone back as well, it holds them where no caller looks any more, and makes its move again.
  */
 final class StrandedSlots {
     private final Groups groups;
@@ -53,14 +54,35 @@ final class StrandedSlots {
                 left = left.minus(carry(source, target, left));
             }
         }
-        return true;
+        return !movesAgain(holdings, known);
+    }
+
+    /** Returns whether any slot is held only below where it is known to be. If so, a move is then under way. */
+    private boolean movesAgain(List<Giving> holdings, Placement known) throws IOException {
+        Slots heldHigher = Slots.NONE;
+        for (int source = holdings.size() - 1; source >= 0; source--) {
+            Slots held = Placement.parse(holdings.get(source).getPlacement()).slotsOf(source);
+            for (int target = source + 1; target < holdings.size(); target++) {
+                Slots behind = known.slotsOf(target).within(held).minus(heldHigher);
+                if (!behind.isEmpty()) {
+                    if (holdings.stream().noneMatch(Giving::hasMove)) {
+                        ask(source, "give", move(target, behind));
+                    }
+                    return true;
+                }
+            }
+            heldHigher = heldHigher.plus(held);
+        }
+        return false;
+    }
+
+    private static Move move(int target, Slots slots) {
+        return Move.newBuilder().setTarget(target).setSlots(slots.toBytes()).build();
     }
 
     /** Returns the slots that the target then knows to be with it, or further on. */
     private Slots carry(int source, int target, Slots slots) throws IOException {
-        ShipAgain begin = ShipAgain.newBuilder()
-                .setMove(Move.newBuilder().setTarget(target).setSlots(slots.toBytes()))
-                .build();
+        ShipAgain begin = ShipAgain.newBuilder().setMove(move(target, slots)).build();
         for (ShipAgain step = begin; ; ) {
             Shipment shipment = ask(source, "ship-again", step).getShipment();
             ShipmentReceipt receipt = shipment.getCopy() == 0

@@ -21,7 +21,7 @@ class KeptInEpollTest {
     private final AtomicInteger accepted = new AtomicInteger();
 
     private final ManualIoEventLoop loop = new ManualIoEventLoop(Thread.currentThread(), KeptInEpoll.factory()) {
-        /** Netty calls this each time that it has looked for tasks, and found none. */
+        // Netty calls this each time that it has looked for tasks, and found none.
         @Override
         protected boolean canBlock() {
             if (looksUntilTask.decrementAndGet() == 0) {

@@ -413,3 +413,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A key that is paid again after `accept-loss` shares its order id](ops-paid-again-shares-order-id.md)
 - [On data of 0.3.0, a key that was quoted with spaces answers for the bare key](store-quoted-key-answers-for-bare-key.md)
 - [Four leads around lost history that led to no change](store-witness-leads.md)
+- [A source that went back to before its move kept credits](record-rolled-back-source-keeps-credits.md)
+- [A paused machine with a pricing node and a ledger charged an old price](record-paused-host-charges-old-price.md)
+- [A growth's source and target that went back together left slots unserved](ops-put-back-mid-growth-strands-slots.md)

@@ -37,8 +37,6 @@ class TlsHalfCloseTest {
     @CsvSource({"HTTP_1,false", "HTTP_1,true", "HTTP_2,false", "HTTP_2,true"})
     void theCallerIsAnsweredAndThenTheConnectionCloses(Protocol protocol, boolean fin) throws Exception {
         try (Wire wire = protocol.over(tls.over(fin ? gateway.socket() : withoutFin()))) {
-            // HTTP/2's settings must be acknowledged while the caller can still write.
-            wire.call(Call.of("GET", "/readyz"));
             wire.send(Call.checkout("k"));
             HeldEdge.Held held = edge.next();
             endOutputUnder(held, wire);
@@ -107,8 +105,17 @@ class TlsHalfCloseTest {
 
     private Socket withoutFin() throws IOException {
         return new Socket(gateway.address().getAddress(), gateway.address().getPort()) {
+            private boolean shut;
+
             @Override
-            public void shutdownOutput() {}
+            public void shutdownOutput() {
+                shut = true;
+            }
+
+            @Override
+            public boolean isOutputShutdown() {
+                return shut;
+            }
         };
     }
 }

@@ -173,7 +173,7 @@ public final class Http2Wire extends Wire {
                 }
             }
             case Http2FrameTypes.SETTINGS, Http2FrameTypes.PING -> {
-                if ((flags & Http2Flags.ACK) == 0) {
+                if ((flags & Http2Flags.ACK) == 0 && !socket.isOutputShutdown()) {
                     write(frame(type, Http2Flags.ACK, 0, type == Http2FrameTypes.PING ? payload : new byte[0]));
                 }
             }

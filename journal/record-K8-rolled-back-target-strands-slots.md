@@ -21,4 +21,4 @@ Two more faults showed on the way:
 
 **Cost.** One new read, `ShipAgain`, which 0.4.0 lacks; nothing stored changes. Each group below the target may have its whole journal read once.
 
-**Limit.** If a second group went back into the middle of its own import of the same slots, and has since heard that they moved on, its part of a copy is taken for the whole. That follows from the code, and was not run.
+**Later.** A second group that went back into the middle of its own import [gave its part of a copy for the whole](record-reopened-slots-come-from-half-a-copy.md).

@@ -108,8 +108,7 @@ final class Departures {
         if (request.hasMove()) {
             Move move = request.getMove();
             checkTarget(move);
-            Slots gone = Slots.of(Slots.parse(move.getSlots()).stream()
-                    .filter(slot -> holdings.placement().shardOfSlot(slot) > holdings.number()));
+            Slots gone = Slots.of(Slots.parse(move.getSlots()).stream().filter(holdings::gaveAway));
             dropExport();
             oldCopy = new OldCopy(holdings, move.getTarget(), gone, cargoOf.apply(() -> gone));
         } else if (oldCopy == null || !oldCopy.shipNext(request.getReceipt())) {

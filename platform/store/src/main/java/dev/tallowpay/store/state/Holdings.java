@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.state.records.HoldingsRecord;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Holdings {
     private int target;
     private Slots leaving;
     private Slots frozen;
+    private Slots passedBy;
     private long attempt;
     private @Nullable Holding described;
 
@@ -45,6 +47,7 @@ final class Holdings {
         target = record.getTarget();
         leaving = Slots.parse(record.getLeaving());
         frozen = Slots.parse(record.getFrozen());
+        passedBy = Slots.parse(record.getPassedBy());
         attempt = record.getAttempt();
     }
 
@@ -72,6 +75,11 @@ final class Holdings {
 
     Slots foundedWith() {
         return founding.slotsOf(number);
+    }
+
+    /** Whether it has gone on from here. An unfinished import may have left data of one that was never here. */
+    boolean gaveAway(int slot) {
+        return placement.shardOfSlot(slot) > number && !passedBy.contains(slot);
     }
 
     /** Empty while every slot is where it began. */
@@ -141,6 +149,8 @@ final class Holdings {
     void learn(Placement other) {
         Placement merged = placement.merge(other.with(other.slotsOf(number), 0));
         if (!merged.equals(placement)) {
+            passedBy = passedBy.plus(Slots.of(IntStream.range(0, Placement.SLOTS)
+                    .filter(slot -> placement.shardOfSlot(slot) < number && merged.shardOfSlot(slot) > number)));
             placement = merged;
             shards = Math.max(shards, placement.shards());
             leaving = leaving.within(placement.slotsOf(number));
@@ -189,6 +199,7 @@ final class Holdings {
                         .setTarget(target)
                         .setLeaving(leaving.toBytes())
                         .setFrozen(frozen.toBytes())
+                        .setPassedBy(passedBy.toBytes())
                         .setAttempt(attempt)
                         .build()
                         .toByteArray());

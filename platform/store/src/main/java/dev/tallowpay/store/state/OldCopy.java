@@ -7,9 +7,9 @@ import dev.tallowpay.store.api.Slots;
 import java.util.BitSet;
 
 /**
- * What a shard still has of slots that it gave away, as a row of shipments for a target that has lost them. No record says
- * which slots passed through here. But only a holder has data of a slot, so it grants those for which it finds any, and
- * those that it began with. The last shipment is marked as caught up.
+ * What a shard still has of slots that it gave away, as a row of shipments for a target that has lost them. Release 0.4.0
+ * did not note which slots passed a shard by, so it grants only those for which it finds any data, and those that it began
+ * with. The last shipment is marked as caught up.
  */
 final class OldCopy implements AutoCloseable {
     private final Cargo cargo;

@@ -1,5 +1,8 @@
 package dev.tallowpay.store.state;
 
+import static dev.tallowpay.store.state.Build.acknowledge;
+import static dev.tallowpay.store.state.Build.closeKey;
+import static dev.tallowpay.store.state.Build.deliver;
 import static dev.tallowpay.store.state.Build.lookUpKey;
 import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.transfer;
@@ -7,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Parcel;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.ShipAgain;
 import dev.tallowpay.store.api.Shipment;
@@ -20,11 +24,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Shard 2 has lost three slots. One came by way of shard 1, and two came straight from shard 0, of which one was empty. */
+/** Shard 2 has lost four slots. Two came by way of shard 1, and two straight from shard 0. One of each pair was empty. */
 class OldCopyTest {
     private static final String ROUNDABOUT = "shopper:roundabout";
     private static final String DIRECT = "shopper:direct";
     private static final String UNUSED = "shopper:unused";
+    private static final String UNUSED_ROUNDABOUT = "shopper:unused-roundabout";
 
     private final Replica founder;
     private final Replica middle;
@@ -35,11 +40,11 @@ class OldCopyTest {
         middle = new Replica(dir.resolve("1"), 1, 1);
         target = new Replica(dir.resolve("2"), 2, 1);
         founder.decide(transfer(ROUNDABOUT, once("first"), DIRECT, 5));
-        give(founder, middle, move(1, ROUNDABOUT));
+        give(founder, middle, move(1, ROUNDABOUT, UNUSED_ROUNDABOUT));
         middle.decide(transfer(ROUNDABOUT, once("second"), DIRECT, 7));
         try (Replica lost = new Replica(dir.resolve("lost"), 2, 1)) {
             give(founder, lost, move(2, DIRECT, UNUSED));
-            give(middle, lost, move(2, ROUNDABOUT));
+            give(middle, lost, move(2, ROUNDABOUT, UNUSED_ROUNDABOUT));
         }
     }
 
@@ -74,15 +79,44 @@ class OldCopyTest {
     void aCopyEndsWhenAnotherSourcesOpeningDiscardsItsSlots() {
         finish(middle, begin(middle));
         Shipment next =
-                after(founder, unload(ship(founder, ShipAgain.newBuilder().setMove(move(2, DIRECT)))));
+                after(founder, unload(ship(founder, ShipAgain.newBuilder().setMove(move(2, UNUSED_ROUNDABOUT)))));
 
         unload(begin(middle));
 
         assertThat(unload(next).getTaken()).isFalse();
     }
 
+    @Test
+    void whatAnUnfinishedImportLeftIsNoCopy(@TempDir Path dir) throws IOException {
+        String passing = "shopper:passing";
+        founder.decide(closeKey(passing, "closed"));
+        founder.ask(StoreRequest.newBuilder().setGive(move(1, passing)).build());
+        var carrier = new Carrier(founder, middle);
+        Shipment grant = carrier.untilAGrant().getLast();
+        middle.state().checkpoint(dir.resolve("half"));
+        carrier.advance(carrier.deliver(grant));
+        carrier.finish();
+        try (Replica lost = new Replica(dir.resolve("gone"), 2, 1)) {
+            give(middle, lost, move(2, passing));
+            middle.state().restore(dir.resolve("half"), () -> false);
+            middle.beginTerm();
+            Parcel comparison =
+                    Parcel.newBuilder().setSource(1).setDestination(2).build();
+            middle.ask(acknowledge(lost.ask(deliver(comparison)).getReceipts().getReceiptsList()));
+        }
+        middle.reopen();
+
+        finish(middle, ship(middle, ShipAgain.newBuilder().setMove(move(2, passing))));
+        assertThat(target.ask(lookUpKey(passing, "closed")).hasNotHere()).isTrue();
+
+        finish(founder, ship(founder, ShipAgain.newBuilder().setMove(move(2, passing))));
+        assertThat(target.decide(lookUpKey(passing, "closed")).getState()).isEqualTo(Decision.State.CLOSED);
+    }
+
     private Shipment begin(Replica source) {
-        Move move = source.equals(founder) ? move(2, DIRECT, UNUSED) : move(2, ROUNDABOUT, DIRECT, UNUSED);
+        Move move = source.equals(founder)
+                ? move(2, DIRECT, UNUSED)
+                : move(2, ROUNDABOUT, UNUSED_ROUNDABOUT, DIRECT, UNUSED);
         return ship(source, ShipAgain.newBuilder().setMove(move));
     }
 

@@ -416,3 +416,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A source that went back to before its move kept credits](record-rolled-back-source-keeps-credits.md)
 - [A paused machine with a pricing node and a ledger charged an old price](record-paused-host-charges-old-price.md)
 - [A growth's source and target that went back together left slots unserved](ops-put-back-mid-growth-strands-slots.md)
+- [`accept-loss` reopened slots from half a copy](record-reopened-slots-come-from-half-a-copy.md)

@@ -33,5 +33,15 @@ late sees a short queue and doubles its limit. Two versions, of about 40 lines, 
 A target that rises as a caller's limit falls was not built. A backend that has merely become slower would then hold every limit at some small value
 above the floor, where the baseline is never learned again.
 
+Two later attempts went for the second cause, with cold callers on 20 seeds:
+
+| | 10 ms calls | Worst p99 | 100 ms calls | Worst p99 |
+|---|---|--:|---|--:|
+| As it is by now | 0.01-2.99, 14 | 2,498 ms | 0.18-2.73, 2 | 212 ms |
+| The baseline drifts up only while latency is within its noise | 0.42-2.65, 14 | 92 ms | 0.18-2.73, 2 | 212 ms |
+| The same, and it begins at the least of 16 calls | 0.42-2.65, 14 | 92 ms | 0.58-2.11, 14 | 176 ms |
+
+Both pass `InferredDelayLimitTest` and `SlowerBackendTest`. Neither was kept: six seeds stay unequal, and a lower baseline may refuse calls of a healthy backend whose latency is mixed or creeps up, which was not measured.
+
 **Still open.** The second cause, and cold callers of slow backends. In a few cold seeds p99 also ends far above the target (up to 2.3 s
 before the change and 0.5 s after), which was not traced. A peer that sends `Queued-Us` has neither problem.

@@ -1,6 +1,7 @@
 package dev.tallowpay.client;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the API takes and returns. Money is whole minor units; times are ISO 8601, in UTC. */
@@ -66,11 +67,16 @@ public final class Messages {
      * @param status 0 if there was no answer
      * @param code the API's name for the problem; {@code no_answer} if there was none, {@code
      *     unreadable_answer} if it was not the API's, and {@code no_token} if the token supplier threw
+     * @param detail for people; empty if a proxy gave none
      * @param total for {@code total_differs}, the total at the prices of that moment
      */
     public record Problem(
             int status,
             String code,
             String detail,
-            @Nullable Long total) {}
+            @Nullable Long total) {
+        public Problem {
+            detail = Objects.requireNonNullElse(detail, "");
+        }
+    }
 }

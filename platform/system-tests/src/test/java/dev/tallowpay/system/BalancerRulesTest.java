@@ -204,6 +204,7 @@ class BalancerRulesTest {
             JsonNode problem = new ObjectMapper().readTree(answer.body());
             assertThat(problem.path("code").asText()).isEqualTo(code);
             assertThat(problem.path("status").asInt()).isEqualTo(status);
+            assertThat(problem.path("detail").asText()).isNotEmpty();
         }
     }
 

@@ -114,13 +114,19 @@ public final class Conformity {
 
     /** One line for each host whose gateways have an old token key that this folder has retired. */
     public List<String> missedRetirements() {
-        return memberships(gatewayWitnesses()).entrySet().stream()
-                .filter(answer -> hasMissedRetirement(answer.getValue()))
-                .map(answer ->
+        // No gateway speaks for its host: it may be down, or have started since and let go of the key.
+        List<Slot> gateways = cluster.slots(Tier.GATEWAY).stream()
+                .filter(slot -> !cluster.isLocal(slot) || cluster.pid(slot).isPresent())
+                .toList();
+        Map<Slot, JsonNode> answers = memberships(gateways);
+        return gateways.stream()
+                .filter(slot -> answers.containsKey(slot) && hasMissedRetirement(answers.get(slot)))
+                .collect(Collectors.toMap(Slot::host, slot -> slot, (first, _) -> first))
+                .values()
+                .stream()
+                .map(slot ->
                         "%s on host %s still accepts a token key that was retired here; run 'rotate token --retire' there"
-                                .formatted(
-                                        answer.getKey().name(),
-                                        answer.getKey().host().name()))
+                                .formatted(slot.name(), slot.host().name()))
                 .sorted()
                 .toList();
     }

@@ -91,6 +91,29 @@ class RotationTest extends CommandTest {
     }
 
     @Test
+    void statusNamesARunningSpareThatStillTakesTheRetiredKey() throws IOException {
+        Path a = dir.resolve("a");
+        Path b = dir.resolve("b");
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: {nodes: 1, spare: 1}, pricing: 2, ledger: 1, store: 3, base_port: %d,
+                 hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway, pricing]}}}
+                """.formatted(freeBasePort()));
+        tallowpay("init", "--dir", a, "--topology", topology).ok();
+        Files.writeString(a.resolve("token.key.previous"), "o".repeat(64));
+        copy(a, b);
+        upOnHosts("a", "b");
+        tallowpay("start", "--dir", b, "gateway-1").ok();
+        Cluster spares = Cluster.open(b);
+        Eventually.until(
+                "the spare to be ready",
+                () -> spares.status().stream().allMatch(node -> node.state() == NodeStatus.State.READY));
+
+        tallowpay("rotate", "--dir", a, "token", "--retire").ok();
+
+        assertThat(tallowpay("status", "--dir", a).err()).contains("gateway-1 on host b still accepts");
+    }
+
+    @Test
     void aGatewayWhoseHostMissedARetirementDoesNotTakeTheOldKey() throws IOException {
         initThreeHosts(1);
         upOnHosts("a", "b", "c");

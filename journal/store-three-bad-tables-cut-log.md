@@ -6,9 +6,20 @@
 
 **Cause.** The table's rows are in no other file, and replicas lay them out differently.
 
-**Still open.** Nothing was built. From the code:
+**Still open.** No repair was built. To see whether a peer's rows could fill a bad block, the rows of a real group's three replicas were compared after `down`, at the same entry.
+There were two runs, with one group and with two, of prices, cart edits, top-ups and checkouts, and one replica was killed halfway.
 
-- A bad block cannot be filled with a peer's rows of the same range. A feed's chunks end where each replica happened to flush, so a mixture would have gaps.
+| | Rows that differ, of all: one group | Two groups |
+|---|--:|--:|
+| Heads and once-keys | 0 of 4,829 | 0 of 1,688 |
+| Pages of key hashes | 10 of 13 | 4 of 5 |
+| The shard's record, which names the replica's own files and seed | 1 of 1 | 1 of 1 |
+| The shard's other rows | 0 of 8 | 0 of 7 |
+
+The journals, compared in the second run, were equal. No two replicas had table files of the same sizes, so blocks cannot be copied. Neither run made a chunk of an owner's feed.
+So a fill by rows is nearer than the code suggests, for a young shard at rest. It was not built, for these reasons from the code:
+
+- A bad block cannot always be filled with a peer's rows of the same range. A feed's chunks end where each replica happened to flush, so a mixture would have gaps.
 - A whole slot could be taken from a peer, and the shard's own slot feed by feed. Both states must stand at the same entry, for which `Replay` could advance a checkpoint of the replica's own. Their journals must be equal, since a payment may be in one's journal and the other's table.
 - That needs a rewrite of the whole table, and leaves bad runs, and a slot that is bad everywhere. The result would replace all three copies, so a mistake in it would lose data where the shard now only stays damaged.
 

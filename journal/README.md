@@ -400,6 +400,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`up` launched nothing while the cluster's folder was on a full disk](ops-up-fails-on-full-folder.md)
 - [A host that was given its DNS name could not run `apply` first](ops-renamed-host-cannot-apply-first.md)
 - [A clone with its original's id and network cards replaced the key in its backups](seats-twin-poisons-backups.md)
+- [`status` did not name a spare gateway that still took a retired key](ops-status-misses-running-spare.md)
 - [After a restore or an upgrade, a returning gateway took the retired key](ops-restored-gateway-takes-retired-key.md)
 - [A failed backup kept the files that it had fetched](backup-failure-frees-nothing.md)
 - [Hosts that share a home folder took each other's votes for their own](map-shared-home-mixes-receipts.md)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.LentPrices;
 import dev.tallowpay.domain.WantedPrices;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.pricing.ReadsAhead.Point;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Change;
@@ -31,6 +32,7 @@ final class PriceCopy {
     private final Clock clock;
     private final Coverage coverage;
     private final PriceTable table;
+    private final ReadsAhead ahead = new ReadsAhead();
     private long position = NOWHERE;
 
     /** Tells the shard's history up to that position from others, in which it has lost writes. */
@@ -101,11 +103,12 @@ final class PriceCopy {
     /** Takes the answer to a poll from {@link #position}. */
     void follow(Changes changes, long sentAt) {
         cover(openIn(changes.getHolding()), sentAt);
-        if (changes.getReset()) {
+        boolean reset = ahead.disprovedBy(changes, sentAt);
+        if (reset) {
             table.clear();
             begunAt = loop.nanos();
         }
-        if (coverage.hasSettledAfterGrowing() || changes.getReset()) {
+        if (coverage.hasSettledAfterGrowing() || reset) {
             prefetchedThrough = "";
             prefetchedAll = false;
         }
@@ -133,7 +136,14 @@ final class PriceCopy {
         } else if (readPosition == position && readMark == mark) {
             confirm(sentAt);
         }
+        noteRead(readPosition, readMark);
         return readPosition >= position;
+    }
+
+    private void noteRead(long readPosition, long readMark) {
+        if (readPosition > position) {
+            ahead.note(new Point(readPosition, readMark, loop.nanos()));
+        }
     }
 
     /** Only for a read that {@link #accepts} allowed. */
@@ -176,12 +186,15 @@ final class PriceCopy {
     /** A part of this copy, for another node. */
     LentPrices lend(long from) {
         PriceTable.Part part = table.part(from);
+        Point furthest = ahead.furthest().orElse(new Point(position, mark, asOf));
         return LentPrices.newBuilder()
                 .setReady(true)
                 .setPosition(position)
                 .setTotal(table.size())
                 .setSlots(ByteString.copyFrom(part.slots()))
                 .setNext(part.next())
+                .setFurthest(furthest.position())
+                .setFurthestMark(furthest.mark())
                 .build();
     }
 
@@ -193,6 +206,7 @@ final class PriceCopy {
         if (!lent.getReady() || lent.getPosition() < position) {
             return false;
         }
+        noteRead(lent.getFurthest(), lent.getFurthestMark());
         table.putAll(lent.getSlots().asReadOnlyByteBuffer(), lent.getTotal());
         prefetchedAll |= lent.getNext() == 0;
         return true;

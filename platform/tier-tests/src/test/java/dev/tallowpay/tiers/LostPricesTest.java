@@ -8,6 +8,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard loses a change of price, and gives its position to another. Node 0 lends prices to node 1. */
 class LostPricesTest {
@@ -62,6 +64,46 @@ class LostPricesTest {
 
         browse(1, 8);
         assertThat(price(1, "b")).isEqualTo(900);
+    }
+
+    /** The lost change lies between the feed's position and the read's, so the feed alone sees nothing wrong. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aLostPriceThatWasReadAheadOfTheFeedIsDropped(int laterChanges) throws IOException {
+        Shard.Rollback later = world.shards.getFirst().copyTo(folder.resolve("later"));
+        set("c", 500);
+        assertThat(price(0, "c")).isEqualTo(500);
+        later.run();
+        for (int i = 0; i < laterChanges; i++) {
+            set("b", 900 + i);
+        }
+
+        browse(0, 3);
+        assertThat(knows(0, "c")).isFalse();
+    }
+
+    @Test
+    void soIsOneThatWasBorrowedFromANodeThatHadReadAhead() throws IOException {
+        for (int i = 0; i < 1_000; i++) {
+            set("a" + i + "-", 1);
+        }
+        browse(0, 2);
+        Shard.Rollback later = world.shards.getFirst().copyTo(folder.resolve("later"));
+        world.restartPricing(1, World.PRICING);
+        price(1, "a");
+        set("c", 500);
+        assertThat(price(0, "c")).isEqualTo(500);
+        later.run();
+        price(1, "b");
+        world.time.pass(Duration.ofMillis(50));
+        assertThat(knows(1, "c")).as("borrowed").isTrue();
+
+        browse(1, 3);
+        assertThat(knows(1, "c")).isFalse();
+    }
+
+    private boolean knows(int node, String sku) {
+        return World.answer(world.attempt(node, Calls.quote(MERCHANT, sku, 1))).hasQuote();
     }
 
     private void set(String sku, long price) {

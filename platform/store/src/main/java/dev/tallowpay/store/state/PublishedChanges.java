@@ -82,8 +82,9 @@ final class PublishedChanges {
             return changes.setPosition(feed.length()).setReset(tail.hasAfter());
         }
         for (ByteString stored : feed.read(after, tail.getLimit())) {
+            Change change = Records.parse(Change.parser(), stored);
             changes.addChanges(
-                    Records.parse(Change.parser(), stored).toBuilder().clearMark());
+                    tail.hasMark() ? change : change.toBuilder().clearMark().build());
         }
         long position = after + changes.getChangesCount();
         return changes.setPosition(position).setMore(position < feed.length());

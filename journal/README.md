@@ -419,3 +419,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A growth's source and target that went back together left slots unserved](ops-put-back-mid-growth-strands-slots.md)
 - [`accept-loss` reopened slots from half a copy](record-reopened-slots-come-from-half-a-copy.md)
 - [Behind nginx, a problem's `detail` was null](clients-nginx-problem-has-null-detail.md)
+- [A lost price that was read ahead of the feed stayed for good](lost-price-read-ahead.md)

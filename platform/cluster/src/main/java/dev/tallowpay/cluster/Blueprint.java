@@ -40,7 +40,7 @@ public record Blueprint(
         }
         KeyFiles own = topology.gatewayCertificate();
         if (own != null) {
-            KeyFiles kept = keptCertificate(folder);
+            KeyFiles kept = folder.keptCertificate();
             secrets.put(name(folder, kept.certificate()), encode(folder, own.certificate()));
             secrets.put(name(folder, kept.key()), encode(folder, own.key()));
         }
@@ -92,27 +92,14 @@ public record Blueprint(
         if (own == null || (Files.isReadable(own.certificate()) && Files.isReadable(own.key()))) {
             return topology;
         }
-        KeyFiles kept = keptCertificate(folder);
+        KeyFiles kept = folder.keptCertificate();
         if (!secrets.containsKey(name(folder, kept.key()))) {
             throw new InputException(
                     "this backup has no copy of the gateway_certificate; put it at %s and its key at %s, and run this again"
                             .formatted(own.certificate(), own.key()));
         }
         putBack(folder, kept.certificate(), kept.key());
-        return new Topology(
-                topology.name(),
-                topology.tiers(),
-                topology.openingCredit(),
-                topology.hosts(),
-                topology.basePort(),
-                topology.tls(),
-                topology.publicAdmin(),
-                kept);
-    }
-
-    private static KeyFiles keptCertificate(Folder folder) {
-        return new KeyFiles(
-                folder.dir().resolve("tls", "own-gateway.pem"), folder.dir().resolve("tls", "own-gateway.key"));
+        return topology.withGatewayCertificate(kept);
     }
 
     private static String encode(Folder folder, Path file) {

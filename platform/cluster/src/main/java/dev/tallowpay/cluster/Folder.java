@@ -97,6 +97,11 @@ record Folder(Path dir) {
         return keyFiles("node");
     }
 
+    /** Where a restore puts a backup's copy of the user's own certificate. */
+    KeyFiles keptCertificate() {
+        return new KeyFiles(dir.resolve("tls", "own-gateway.pem"), dir.resolve("tls", "own-gateway.key"));
+    }
+
     KeyFiles gatewayIdentity(Topology topology) {
         return Objects.requireNonNullElse(topology.gatewayCertificate(), keyFiles("gateway"));
     }
@@ -167,7 +172,7 @@ record Folder(Path dir) {
 
     /** Leaves the users' file, with its comments, alone if it means the same. */
     void putInForce(Topology topology) {
-        String text = TopologyWriter.write(topology);
+        String text = TopologyWriter.write(portable(topology));
         if (!topologyFileMeans(topology)) {
             write(topologyFile(), text);
         }
@@ -175,6 +180,15 @@ record Folder(Path dir) {
         if (!text(appliedTopology()).equals(Optional.of(text.strip()))) {
             write(appliedTopology(), text);
         }
+    }
+
+    /** Names the folder's own files from within it, so that the folder can be renamed or copied. */
+    private Topology portable(Topology topology) {
+        KeyFiles kept = keptCertificate();
+        return kept.equals(topology.gatewayCertificate())
+                ? topology.withGatewayCertificate(
+                        new KeyFiles(dir.relativize(kept.certificate()), dir.relativize(kept.key())))
+                : topology;
     }
 
     private boolean topologyFileMeans(Topology topology) {

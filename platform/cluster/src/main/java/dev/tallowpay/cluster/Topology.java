@@ -84,6 +84,10 @@ public record Topology(
         return new Topology(name, tiers, openingCredit, next, basePort, tls, publicAdmin, gatewayCertificate);
     }
 
+    Topology withGatewayCertificate(KeyFiles files) {
+        return new Topology(name, tiers, openingCredit, hosts, basePort, tls, publicAdmin, files);
+    }
+
     /** Whether the two have the same nodes and hosts, whatever their settings. */
     public boolean hasShapeOf(Topology other) {
         return hosts.equals(other.hosts)

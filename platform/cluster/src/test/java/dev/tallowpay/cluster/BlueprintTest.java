@@ -37,6 +37,23 @@ class BlueprintTest {
     }
 
     @Test
+    void theBackupsCopyOfACertificateMovesWithItsFolder() throws IOException {
+        init("machine/issuer", "tls: true");
+        Blueprint blueprint = Blueprint.of(init(
+                "machine/prod",
+                "gateway_certificate: {chain: machine/issuer/tls/gateway.pem, key: machine/issuer/tls/gateway.key}"));
+        Folders.delete(dir.resolve("machine"));
+        Seeding.begin(dir.resolve("new"), blueprint, "1", Optional.empty()).close();
+
+        Folder renamed = new Folder(Files.move(dir.resolve("new"), dir.resolve("renamed")));
+
+        KeyFiles restored = Objects.requireNonNull(renamed.settings().gatewayCertificate());
+        assertThat(restored.certificate()).exists();
+        assertThat(restored.key()).exists();
+        assertThat(renamed.topologyEdited()).isFalse();
+    }
+
+    @Test
     void anInterruptedRestoreIsNotFinishedWithAnotherTopology() throws IOException {
         Blueprint plain = Blueprint.of(init("plain", "tls: false"));
         Blueprint secure = Blueprint.of(init("secure", "tls: true"));

@@ -38,6 +38,9 @@ final class Http2Output {
     /** Past this, a buffer goes to the socket at once: growing it would cost more than the write. */
     private static final int FULL_BUFFER_BYTES = 60 * 1_024;
 
+    /** Leaves room for the 101 and the other frames in the 32 KiB that curl can take before it has switched. */
+    private static final int UPGRADE_WINDOW_BYTES = 16 * 1_024;
+
     private final Connection connection;
     private final ChannelHandlerContext context;
     private final Consumer<Http2Stream> onSent;
@@ -47,6 +50,7 @@ final class Http2Output {
     private boolean sentHeaders;
     private long connectionWindow = DEFAULT_WINDOW_SIZE;
     private long initialStreamWindow = DEFAULT_WINDOW_SIZE;
+    private long withheldBytes;
     private boolean widened;
 
     /** {@code onSent} hears of each stream whose answer has all been written. */
@@ -125,6 +129,18 @@ final class Http2Output {
     void setInitialStreamWindow(int bytes) {
         initialStreamWindow = bytes;
         widened = true;
+    }
+
+    /** Uses only a part of the connection's window, until {@link #useWholeWindow}. */
+    void holdBackForUpgrade() {
+        withheldBytes = connectionWindow - UPGRADE_WINDOW_BYTES;
+        connectionWindow = UPGRADE_WINDOW_BYTES;
+    }
+
+    void useWholeWindow() {
+        widened |= withheldBytes > 0;
+        connectionWindow += withheldBytes;
+        withheldBytes = 0;
     }
 
     void widenConnection(int bytes) throws Http2Exception {

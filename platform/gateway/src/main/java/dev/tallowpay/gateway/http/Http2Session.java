@@ -73,6 +73,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     /** The HTTP/1.1 request that asked for this session is answered on its first stream. */
     void serveUpgradeRequest(Http2Settings settings, Inbound request) {
         apply(settings);
+        output().holdBackForUpgrade();
         lastStreamId = Http2CodecUtil.HTTP_UPGRADE_STREAM_ID;
         requests().serveWhole(lastStreamId, request);
     }
@@ -217,6 +218,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     @Override
     public void onSettings(Http2Settings settings) {
         apply(settings);
+        output().useWholeWindow();
         if (settings.containsKey(RetryPlan.ROOM_SETTING)) {
             connection
                     .all()

@@ -130,5 +130,10 @@ final class GuardedClientCall<Q, A> extends ForwardingClientCall<Q, A> {
 
         @Override
         public void sendMessage(Q message) {}
+
+        @Override
+        public boolean isReady() {
+            return false;
+        }
     }
 }

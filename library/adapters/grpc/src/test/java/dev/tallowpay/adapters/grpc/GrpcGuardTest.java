@@ -211,6 +211,25 @@ class GrpcGuardTest {
     }
 
     @Test
+    void aRefusedStreamIsNeverReady() throws IOException {
+        Channel channel = open(GrpcGuard.channel(InProcessChannelBuilder.forName(serve(Position.INNER, this::fail))));
+        var stay = (Stay.Admitted) new Door(Position.INNER, Clock.SYSTEM)
+                .enter(Request.of(Map.of(Fields.DEADLINE_MS, "200")::get, System.nanoTime()), 0);
+        while (!stay.errand().timeLeft().orElseThrow().isZero()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        var ready = new CompletableFuture<Boolean>();
+
+        stay.errand().run(() -> {
+            ClientCall<String, String> call = channel.newCall(TALK, CallOptions.DEFAULT);
+            call.start(new ClientCall.Listener<>() {}, new Metadata());
+            ready.complete(call.isReady());
+        });
+
+        assertThat(ready).isCompletedWithValue(false);
+    }
+
+    @Test
     void aStreamsHandlerWorksOnItsErrandAndPassesARefusalOn() throws IOException {
         String last = serve(Position.INNER, (question, reply) -> {
             if (handled.get() == 0) {

@@ -29,10 +29,15 @@ class UpgradeTest {
     @Test
     void littleFollowsThe101UntilTheCallerHasSwitched() throws IOException {
         try (Socket socket = gateway.socket()) {
-            socket.getOutputStream()
-                    .write(("GET /openapi.json HTTP/1.1\r\nHost: shop\r\nConnection: Upgrade, HTTP2-Settings\r\n"
-                                    + "Upgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n\r\n")
-                            .getBytes(US_ASCII));
+            String request = """
+                    GET /openapi.json HTTP/1.1\r
+                    Host: shop\r
+                    Connection: Upgrade, HTTP2-Settings\r
+                    Upgrade: h2c\r
+                    HTTP2-Settings: AAMAAABk\r
+                    \r
+                    """;
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
             var received = new ByteArrayOutputStream();
             received.write(socket.getInputStream().readNBytes(1_000));
             socket.setSoTimeout(500);

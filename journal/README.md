@@ -420,3 +420,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`accept-loss` reopened slots from half a copy](record-reopened-slots-come-from-half-a-copy.md)
 - [Behind nginx, a problem's `detail` was null](clients-nginx-problem-has-null-detail.md)
 - [A lost price that was read ahead of the feed stayed for good](lost-price-read-ahead.md)
+- [A restored folder lost its certificate when it was renamed](ops-renamed-restore-loses-certificate.md)
+- [`curl --http2` failed on long answers](clients-curl-upgrade-overflows.md)
+- [A refused gRPC call said that it was ready](clients-refused-grpc-call-is-ready.md)
+- [The Java client stays with a gateway that is cut off from the pricing tier](clients-stay-with-cut-off-gateway.md)
+- [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)

@@ -25,8 +25,8 @@ import java.lang.System.Logger.Level;
 import java.util.function.Consumer;
 
 /**
- * One attempt as a tier handles it: the request, the way to answer, and the one call that it may make
- * to its caller's shard. Whatever that call gets in place of an answer goes back up unchanged, so a
+ * One attempt as a tier handles it: the request, the way to answer, and the calls that it makes, one at a time,
+ * to its caller's shard. Only the last may have an effect. Whatever a call gets in place of an answer goes back up unchanged, so a
  * tier can never turn "unknown" into "refused".
  *
  * @param writer the node's one writer. Finish a message before calling anything that may write another.
@@ -74,12 +74,27 @@ public record Exchange(
 
     /** Decides the request's key by the first branch that holds; the last one must always hold. */
     public void write(Success success, Branch.Builder... branches) {
+        decide(success, transaction(branches));
+    }
+
+    /** Like {@link #write}, but if no branch holds then nothing was done, and {@code undecided} must answer. */
+    public void tryWrite(Success success, Runnable undecided, Branch.Builder... branches) {
+        ask(transaction(branches), decision -> {
+            if (new FieldReader(decision).next()) {
+                new DecisionReader(this, success).accept(decision);
+            } else {
+                undecided.run();
+            }
+        });
+    }
+
+    private byte[] transaction(Branch.Builder... branches) {
         beginTransaction();
         for (Branch.Builder branch : branches) {
             writer.presentSpan(
                     Transaction.BRANCHES_FIELD_NUMBER, Span.of(branch.build().toByteArray()));
         }
-        decide(success, writer.end().finish());
+        return writer.end().finish();
     }
 
     /** Begins a {@link StoreRequest} with a transaction under the request's key, for the caller to write its branches. */

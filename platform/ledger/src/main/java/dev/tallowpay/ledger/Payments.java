@@ -22,8 +22,9 @@ import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
-import dev.tallowpay.store.api.Counter;
-import dev.tallowpay.store.api.Ops;
+import dev.tallowpay.store.api.Condition;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * The three writes that move money. Each is one transaction on its caller's shard. Even one that is
@@ -34,9 +35,6 @@ final class Payments {
             Span.of(Branches.decline(INSUFFICIENT_FUNDS).getResult().toByteArray());
     private static final Span AT_ISSUE_LIMIT =
             Span.of(Branches.decline(ISSUE_LIMIT_REACHED).getResult().toByteArray());
-
-    /** What is refundable of an order whose credit has not arrived. */
-    private static final long NOT_SETTLED = -1;
 
     private record Paid(Span shopper, Span merchant, Span orderId, long total) implements Success {
         @Override
@@ -95,14 +93,33 @@ final class Payments {
             exchange.write(refunded, reject(Rejection.Reason.UNKNOWN_ORDER));
             return;
         }
-        Counter refundable = refundable(orderId);
-        exchange.write(
+        var refundable = new Refundable(orderId);
+        Branch transfer = accounts.transferBranch(
+                        exchange, Span.of(shopper), amount, Event.Kind.REFUND, Span.of(orderId))
+                .addMutations(refundable.take(amount))
+                .build();
+        LongFunction<Branch.Builder[]> branches = further -> {
+            Condition covered = refundable.covers(amount, further);
+            return new Branch.Builder[] {
+                reject(Rejection.Reason.ORDER_NOT_SETTLED).addAllConditions(refundable.notSettled()),
+                transfer.toBuilder()
+                        .addConditions(covered)
+                        .addConditions(refundable.untouched())
+                        .addMutations(refundable.noteBase()),
+                transfer.toBuilder().addConditions(covered),
+                Branches.decline(INSUFFICIENT_FUNDS).addConditions(covered)
+            };
+        };
+        exchange.tryWrite(
                 refunded,
-                reject(Rejection.Reason.ORDER_NOT_SETTLED).addConditions(Ops.atMost(refundable, NOT_SETTLED)),
-                Branches.decline(REFUND_EXCEEDS_PAYMENT).addConditions(Ops.atMost(refundable, amount - 1)),
-                accounts.transferBranch(exchange, Span.of(shopper), amount, Event.Kind.REFUND, Span.of(orderId))
-                        .addMutations(Ops.add(refundable, -amount)),
-                Branches.decline(INSUFFICIENT_FUNDS));
+                () -> refundable.readFurtherCredits(
+                        exchange, further -> exchange.write(refunded, orExceeds(branches.apply(further)))),
+                branches.apply(0));
+    }
+
+    private static Branch.Builder[] orExceeds(Branch.Builder[] branches) {
+        return Stream.concat(Stream.of(branches), Stream.of(Branches.decline(REFUND_EXCEEDS_PAYMENT)))
+                .toArray(Branch.Builder[]::new);
     }
 
     void topUp(Exchange exchange) {
@@ -111,15 +128,6 @@ final class Payments {
         exchange.decide(
                 new Success.Echo(Response.TOPPED_UP_FIELD_NUMBER, exchange.view()),
                 accounts.transfer(exchange, shopper, topUp.getAmount(), Event.Kind.TOP_UP, Span.EMPTY, AT_ISSUE_LIMIT));
-    }
-
-    /** What has not been refunded yet: all that the merchant was credited, until a refund makes a row of it. */
-    private static Counter refundable(String orderId) {
-        return Counter.newBuilder()
-                .setRow("o" + orderId)
-                .setInitialCredit(orderId)
-                .setInitial(NOT_SETTLED)
-                .build();
     }
 
     private static Branch.Builder reject(Rejection.Reason reason) {

@@ -56,7 +56,7 @@ final class Shard implements AutoCloseable {
                 .getGiving();
     }
 
-    private byte[] serve(byte[] request) {
+    byte[] serve(byte[] request) {
         return StateMachine.isWrite(request)
                 ? state.apply(state.appliedIndex() + 1, 1, time.elapsedMillis(), List.of(request), true)
                         .getFirst()

@@ -6,7 +6,10 @@ import dev.tallowpay.store.state.records.HeadRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +105,24 @@ final class Accounts {
     /** The latest credit to the owner that had this reference. */
     @Nullable
     FlatCredit creditTo(byte[] key, byte[] reference) {
+        return findCredit(key, reference, Payment::credit);
+    }
+
+    /** The amounts of all credits to the owner that had this reference, oldest first. */
+    List<Long> creditsTo(byte[] key, byte[] reference) {
+        Map<Long, Long> byPlaceInFeed = new TreeMap<>();
+        findCredit(key, reference, payment -> {
+            byPlaceInFeed.put(
+                    Objects.requireNonNull(payment.credited()).length(),
+                    payment.credit().amount());
+            return null;
+        });
+        return List.copyOf(byPlaceInFeed.values());
+    }
+
+    /** The first result that is not null, among the credits that had the reference, newest first. */
+    private @Nullable FlatCredit findCredit(
+            byte[] key, byte[] reference, Function<Payment, @Nullable FlatCredit> choice) {
         return archive.references()
                 .find(
                         hashOf(StorageKeys.row(key, reference), 0),
@@ -109,7 +130,7 @@ final class Accounts {
                                         && journal.read(position) instanceof Payment payment
                                         && payment.credits(StorageKeys.nameOf(key))
                                         && Arrays.equals(payment.credit().reference(), reference)
-                                ? payment.credit()
+                                ? choice.apply(payment)
                                 : null);
     }
 

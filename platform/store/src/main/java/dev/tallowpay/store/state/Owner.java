@@ -57,6 +57,10 @@ final class Owner {
         return credit == null ? counter.getInitial() : credit.amount();
     }
 
+    List<Long> credits(ByteString reference) {
+        return reference.isEmpty() ? List.of() : accounts.creditsTo(key, reference.toByteArray());
+    }
+
     void setTotal(int number, long value) {
         if (number == Transfers.ACCOUNT) {
             accounts.setBalance(accounts.find(key), value);

@@ -281,8 +281,10 @@ final class Shard {
     }
 
     private Findings find(Query query) {
+        Owner owner = owners.forReading(query.getOwner());
         Findings.Builder findings = Findings.newBuilder()
-                .addAllFound(Reads.find(owners.forReading(query.getOwner()), query.getReadsList()))
+                .addAllFound(Reads.find(owner, query.getReadsList()))
+                .addAllCredits(owner.credits(query.getCreditReferenceBytes()))
                 .setChangesPosition(published.position());
         if (Shelves.isShelf(query.getOwner())) {
             findings.setHolding(holdings.describe()).setChangesMark(published.mark());

@@ -15,11 +15,28 @@ The books balanced. It takes the same shopper, merchant and key, so a refund nev
 
 **Cause.** The id follows from those three alone (`OrderIds`). What is refundable is one row, made at the first refund from the latest credit with that id.
 
-**Still open.** No fix was built. Each of these changes what is stored, or what a command does:
+**Rejected on paper.** Each of these changes what is stored, or what a command does:
 
 - Another id after a loss. A replay computes the id, so each key would have to record which it got, and a ledger of 0.4.0 would replay the other.
 - A second credit adds to the row. A replica of 0.4.0 would apply that entry differently, and so would the replay of an older log.
 - A row for each credit, asked for by a new field. A replica of 0.4.0 would ignore the field and decline a refund that the others make.
 - The ledger reads all credits and refunds under the id before each refund. That is a new read and a second round trip, and leaves two orders with one id.
 
-**Test.** [The script](../harness/finds/ops-paid-again-shares-order-id/run), which is expected to fail, and passes with `--control`.
+**Fix.** The two orders still share the id, and all that was credited under it can be refunded (`Refundable`). The log holds only commands that 0.4.0 knows.
+
+1. The refund's transaction has no branch for "more than was paid". If the row does not cover the amount, nothing is done and the key stays open.
+2. Only then does the ledger query the id's credits. A leader of 0.4.0 ignores that field and lists none.
+3. A second transaction lets the row go below zero by the sum of the further credits, and else declines. All refunds are taken from the one row, so those that race cannot pass the sum.
+
+The first plan was to read only the sum of the credits. That is not enough: with credits of 100 and 300, a row of 50 means that 50 were refunded, or 250. So an order's first refund now notes, in a second row,
+which amount the first row began with. It does so with the same `initial_credit`, and needs no read.
+
+**Cost.** One more row for each refunded order, and a second copy of the transfer in a refund's log entry. A refund that the row covers is one store call, as before. One that it does not cover is three, and two log entries;
+its replay is one. Drills reckon one store call for every refund, so a mix of little but excessive refunds would overstate the store's amplification. No shipped scenario is near that. Speed was not measured.
+During an upgrade, a ledger of 0.4.0 answers 503 `order_not_settled` for an order whose row is below zero, and a ledger or leader of 0.4.0 declines as before.
+
+**Still open.** If 0.4.0 made the order's first refund, nothing says what the row began with. The ledger assumes the largest credit. That never allows too much, but if the row began with a smaller one, the difference cannot be refunded.
+Only the merchant's events could tell, and a refund has no time to search them all. An order that was paid in format 1 has a row and no indexed credit, so by the code a second payment adds nothing to it; that was not run.
+
+**Tests.** `PaidAgainTest`: 11 of its first 12 cases failed without the fix, and the twelfth counts the store calls. Its `expectedToFail` case shows what is open.
+[The script](../harness/finds/ops-paid-again-shares-order-id/run) passes, with and without `--control`. A new ledger also gave the right answers to ordinary and excessive refunds before a group of 0.4.0, and before a mixed one.

@@ -1,6 +1,7 @@
 package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.domain.Decline;
 import dev.tallowpay.domain.Response;
@@ -75,6 +76,18 @@ class PaidAgainTest extends Shop {
         pay(again);
 
         assertExactlyRefundable(again);
+    }
+
+    /** A known issue: see journal/ops-paid-again-shares-order-id.md. */
+    @Test
+    void expectedToFailALargerPaymentAfterARefundByAnOlderLedgerCanBeRefundedWhole() throws IOException {
+        payAndLose(100, 100);
+        forgetWhichCreditWasRefunded();
+        pay(300);
+        Response whole = refund(300);
+
+        assertThatThrownBy(() -> assertThat(whole.hasRefunded()).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(whole.getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
     }
 
     @Test

@@ -425,3 +425,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused gRPC call said that it was ready](clients-refused-grpc-call-is-ready.md)
 - [The Java client stays with a gateway that is cut off from the pricing tier](clients-stay-with-cut-off-gateway.md)
 - [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)
+- [After a gateway's pause, merely refused keys crowded out those in doubt](edge-pause-makes-refused-closes-urgent.md)
+- [Price waiters pass the bound where each pricing node has little traffic](edge-price-waiters-pass-the-bound-when-spread.md)
+- [Checkouts that wait for a price keep keys in doubt open](edge-price-waiters-starve-closes.md)

@@ -14,7 +14,7 @@ waiters in light traffic do not expire. Quotes call nobody, and are not held.
 
 **Cost.** 200 of the script's 500 are served, where about half were, and the rest time out. While waiters leave, that pricing node refuses retries of their flow and shard.
 
-**Limit.** A pending queue lets 50 a second go when it has had no first attempt for 200 ms. So with only a few requests a second for each node and shard, a large batch can still pass the bound. That was read from the code, and not run.
+**Limit.** A pending queue lets 50 a second go when it has had no first attempt for 200 ms. So with only a few requests a second for each node and shard, a large batch can still pass the bound. An independent tester [showed that](edge-price-waiters-pass-the-bound-when-spread.md), and saw about 89 of 500 waiters with a deadline of 30 s end as `unknown`, where all had been served.
 
 **What failed.**
 

@@ -19,10 +19,11 @@ which voided the check of recovery but not this one. The control was not run.
 **Cause.** A caller who sends no `Attempt` gets `unknown`, the gateways crash, and the new ones refuse its retry. To them the key was merely refused, so its close gets only what booked retries leave. The account of room has no part: it binds
 under 500 requests a second, and the audit sends 1,200.
 
-**Fix.** For 2 s after a silence that may have lost callers, an unmarked write that is refused counts as in doubt.
+**Still open.** `ClosingTest.aDoubtThatTheGatewaysLostInACrashEndsLate` is expected to fail: 25 to 39 of 157 keys are late in each of its three cases, the last after 22 s.
 
-**Test.** `ClosingTest.aDoubtThatTheGatewaysLostInACrashStillEndsInTime`. Before, 25 to 39 of 157 keys were late in each of its three cases, the last after 22 s. One audit of `tier-crashes` and `kill-all`, on 6 cores of a busy machine, then closed 348 keys, the slowest in 9.7 s. It failed on [slow refusals](load-K22-slow-refusals.md), with 265 and 442 ms.
+**What failed.**
 
-**Cost.** If a stall begins within those 2 s and all callers close their refused keys, the true doubts end after 13 s, not 2. A caller whose retry comes later than 2 s is still taken for merely refused.
-
-**What failed.** Doubting such writes for all 20 s of the hold. With a stall 5 s after a crash, 46 to 63 of about 155 true doubts were then late, where none had been. `aCrashDoesNotMakeTheClosesOfALaterStallUrgent` has that case.
+| An unmarked write that is refused counts as in doubt | Result |
+|---|---|
+| For all 20 s of a hold | With a stall 5 s after a crash, 46 to 63 of about 155 true doubts were late, where none had been. `aCrashDoesNotMakeTheClosesOfALaterStallUrgent` has that case. |
+| For 2 s after a silence | The test passed, and an audit of `tier-crashes` and `kill-all` closed 348 keys within 9.7 s. But it [made closes late after a mere pause](edge-pause-makes-refused-closes-urgent.md), and was undone. |

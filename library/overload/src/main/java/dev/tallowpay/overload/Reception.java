@@ -295,8 +295,7 @@ public final class Reception {
         // A caller who has timed out has chosen a time of its own.
         boolean gone = attempt.deadline().expiredAt(clock.nanos() - RetryPlan.ANSWER_GRACE.toNanos());
         boolean metSilence = attempt.number() > 1 && attempt.ticket() == null && !refused.contains(intention);
-        boolean mayHaveMetSilence = attempt.number() == 0 && hold.awaitsUnseen() && !refused.contains(intention);
-        if (attempt.keyed() && (gone || metSilence || mayHaveMetSilence)) {
+        if (attempt.keyed() && (gone || metSilence)) {
             leftInDoubt(attempt);
         }
         boolean unfounded = onlyItsWord(attempt, visit) && !(hold.mayHaveLostCallers() && believed(attempt, visit));

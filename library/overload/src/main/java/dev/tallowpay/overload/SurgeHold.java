@@ -176,11 +176,6 @@ public final class SurgeHold {
         return clock.nanos() - disturbedAt < AppointmentBook.HORIZON.toNanos();
     }
 
-    /** Whether a request that looks new may well repeat one that no server remembers, because a silence has only just ended. */
-    boolean awaitsUnseen() {
-        return copiesNanos() > 0 && clock.nanos() - disturbedAt < Allowance.STRAGGLING_NANOS;
-    }
-
     /** Whether this server's steady traffic has gone to the others, as when it stops or leaves a balancer. */
     boolean callersMoved() {
         long now = clock.nanos();

@@ -46,10 +46,13 @@ class ClosingTest {
         assertThat(closed).isEqualTo(closes);
     }
 
-    /** The new processes see only the refused retry, which nothing tells from a first attempt. */
+    /**
+     * Expected to fail: see journal/load-K24-slow-close.md. It passes for as long as the bug shows. The new processes see only
+     * the refused retry, which nothing tells from a first attempt.
+     */
     @ParameterizedTest
     @CsvSource({"1,false", "3,false", "3,true"})
-    void aDoubtThatTheGatewaysLostInACrashStillEndsInTime(int gateways, boolean closeWhenRefused) {
+    void aDoubtThatTheGatewaysLostInACrashEndsLate(int gateways, boolean closeWhenRefused) {
         var bench = new EdgeBench(gateways);
         Backend backend = stallBehind(bench);
         var ours = new Shoppers(bench, gateways, true, false);
@@ -62,7 +65,8 @@ class ClosingTest {
         bench.at(22 * SECOND + SECOND / 2, () -> IntStream.range(0, gateways).forEach(bench::restart));
         bench.runUntil(120 * SECOND);
 
-        assertDoubtsEndInTimeWithinTheBound(backend);
+        assertThat(backend.sent.worstOver(organic, PER_SECOND)).isLessThanOrEqualTo(1.2);
+        assertThat(doubtsEndedAt).hasSize(doubts).anyMatch(at -> at > STALL_ENDS + 15 * SECOND);
     }
 
     /** If every refusal after a crash were a doubt, the true ones would wait among a whole stall's closes. */

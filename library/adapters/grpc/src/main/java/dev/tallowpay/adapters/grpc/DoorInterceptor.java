@@ -6,7 +6,6 @@ import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.WakefulClock;
 import io.grpc.Context;
-import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -40,9 +39,14 @@ final class DoorInterceptor implements ServerInterceptor {
             return new ServerCall.Listener<>() {};
         }
         if (timer.inAnothersContext()) {
-            // Sheds that call's deadline and cancellation.
-            return Contexts.interceptCall(
-                    Context.current().fork(), call, headers, (same, its) -> guard(same, its, next, timer));
+            // Sheds that call's deadline and cancellation. Only for the start: the fork still has that call's values.
+            Context fork = Context.current().fork();
+            Context previous = fork.attach();
+            try {
+                return guard(call, headers, next, timer);
+            } finally {
+                fork.detach(previous);
+            }
         }
         return guard(call, headers, next, timer);
     }

@@ -5,6 +5,7 @@ import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import java.util.Objects;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ final class ErrandScope implements Errand.Reach {
 
     private final Context call;
     private final boolean ownDeadline;
+    private volatile Bounded latest;
     private volatile @Nullable Errand errand;
 
     /**
@@ -42,6 +44,7 @@ final class ErrandScope implements Errand.Reach {
                 ? given.withDeadlineAfter(
                         request.deadline().remainingNanos(System.nanoTime()), TimeUnit.NANOSECONDS, DEADLINES)
                 : given;
+        latest = new Bounded(given, call);
     }
 
     void begin(Stay.Admitted admitted) {
@@ -49,9 +52,20 @@ final class ErrandScope implements Errand.Reach {
         errand = admitted.errand();
     }
 
-    /** The context for the handler. */
+    /** The context for the handler. It derives from the event's, since a queued call may have started in another's. */
     Context context() {
-        return (ownDeadline ? call : Context.current()).withValue(KEY, this);
+        Context given = Context.current();
+        return (ownDeadline ? bound(given) : given).withValue(KEY, this);
+    }
+
+    /** Each new deadline sets a timer, so events that come in the same context share one. */
+    private Context bound(Context given) {
+        Bounded known = latest;
+        if (!known.given().equals(given)) {
+            known = new Bounded(given, given.withDeadline(Objects.requireNonNull(call.getDeadline()), DEADLINES));
+            latest = known;
+        }
+        return known.withDeadline();
     }
 
     /** The errand of a call that is made now. */
@@ -83,4 +97,6 @@ final class ErrandScope implements Errand.Reach {
         boolean bounded = ours == null || (its != null && !ours.isBefore(its));
         return bounded && (!call.isCancelled() || context.isCancelled());
     }
+
+    private record Bounded(Context given, Context withDeadline) {}
 }

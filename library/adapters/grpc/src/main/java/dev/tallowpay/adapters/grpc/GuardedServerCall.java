@@ -51,6 +51,8 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         Runnable startCall = () -> listener.set(listen(next.startCall(this, headers)));
         if (getMethodDescriptor().getType().clientSendsOneMessage()) {
             scope.context().run(startCall);
+        } else if (isCancelled()) {
+            close(Status.CANCELLED, new Metadata()); // An interceptor that queued it may be waiting for this.
         } else if (enter()) {
             onErrand(startCall);
         }

@@ -18,3 +18,15 @@ The first version left the refusal uncommitted. Jersey then wrote a second answe
 `GuardedHttpClientTest.aStreamThatBreaksOffIsTheErrandsLatestTrouble`. The script has 0 of 100, with and without `--forward`.
 
 **Cost.** In an asynchronous or forwarded handler that does without a lost call, and then sends a 500 for another reason, the caller is told to come back.
+
+## An answered call counted as lost
+
+**Found by** an independent tester, before any release had the note: `harness/finds/clients-servlet-answered-call-counts-as-lost`.
+
+**How it showed.** An asynchronous handler read a third party's 429 and sent a 500. Its caller got a 503 with a hint.
+
+**Cause.** The route noted every 429, 503 and 504 as lost, also those that `GuardedHttpClient` returns to the application.
+
+**Fix.** The client first tells the route that it is passing the reply on. The peer's limit hears the same as before.
+
+**Test.** `GuardedHttpClientTest.onlyAReplyThatIsThrownIsTheErrandsLatestTrouble`, which failed before. The script holds.

@@ -108,6 +108,11 @@ public final class Route {
             }
         }
 
+        /** Call before {@link #replied} if the application gets the reply whatever it says: then no call was lost. */
+        public void passingOn() {
+            report(false);
+        }
+
         /** The call is a stream, whose length says nothing of load: it gives its place in the limit back now. */
         public void leaveTheLimit() {
             report(false);

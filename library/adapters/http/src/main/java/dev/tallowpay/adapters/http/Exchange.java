@@ -77,10 +77,13 @@ final class Exchange implements AutoCloseable {
 
     <T> HttpResponse<T> accept(HttpResponse<T> response) throws UnansweredException {
         HttpHeaders headers = response.headers();
+        Trouble refusal = refusal(response.statusCode(), headers);
+        if (refusal == null) {
+            trip.passingOn();
+        }
         trip.replied(
                 Trouble.ofHttpStatus(response.statusCode()),
                 name -> headers.firstValue(name).orElse(null));
-        Trouble refusal = refusal(response.statusCode(), headers);
         if (refusal != null) {
             throw new UnansweredException(refusal, host() + " replied " + response.statusCode(), null);
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Errand;
+import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Position;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
@@ -301,6 +302,27 @@ class GuardedHttpClientTest {
 
             assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
             assertThat(before).isNull();
+            assertThat(stay.latestTrouble()).isEqualTo(Trouble.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void onlyAReplyThatIsThrownIsTheErrandsLatestTrouble() throws Exception {
+        var door = new Door(Position.INNER, Clock.SYSTEM);
+        var stay = (Stay.Admitted) door.enter(Request.of(name -> null, System.nanoTime()), 0);
+        Errand.Binding binding = stay.errand().bind();
+        try (binding;
+                var stranger = new Peer(exchange -> exchange.sendResponseHeaders(429, -1));
+                var guarded = new Peer(exchange -> {
+                    exchange.getResponseHeaders().set(Fields.RETRY_SHARE, "1");
+                    exchange.sendResponseHeaders(429, -1);
+                })) {
+            assertThat(http.send(stranger.get(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(429);
+            assertThat(stay.latestTrouble()).isNull();
+
+            assertThatThrownBy(() -> http.send(guarded.get(), BodyHandlers.discarding()))
+                    .isInstanceOf(IOException.class);
             assertThat(stay.latestTrouble()).isEqualTo(Trouble.UNAVAILABLE);
         }
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HintingResponse extends HttpServletResponseWrapper {
     /** A container may send a longer write at once, however large its buffer is. Jetty does. */
-    private static final int SURELY_BUFFERED_BYTES = 8192;
+    static final int SURELY_BUFFERED_BYTES = 8192;
 
     final Stay.Admitted stay;
     private final ServletRequest request;

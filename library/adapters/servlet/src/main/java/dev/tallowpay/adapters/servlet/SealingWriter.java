@@ -17,12 +17,11 @@ final class SealingWriter extends Writer {
 
     static PrintWriter around(PrintWriter container, HintingResponse response) {
         return new PrintWriter(new SealingWriter(container, response)) {
-            // The container chooses the locale.
+            // The container chooses the locale, so the length is unknown and counts as long.
             @SuppressWarnings("AnnotateFormatMethod")
             @Override
             public PrintWriter format(String format, Object... values) {
-                response.beforeWrite(
-                        MOST_BYTES_PER_CHAR * String.format(format, values).length());
+                response.beforeWrite(HintingResponse.SURELY_BUFFERED_BYTES);
                 container.format(format, values);
                 return this;
             }

@@ -115,6 +115,17 @@ class GuardFilterTest {
     }
 
     @Test
+    void printfReadsEachArgumentOnce() {
+        assertThat(get("/row").join().body()).isEqualTo("row 1");
+    }
+
+    @Test
+    void aLongPrintfLeavesWithItsHint() {
+        assertThat(get("/busy/printf").join().headers().firstValue("Retry-After"))
+                .isPresent();
+    }
+
+    @Test
     void alsoAfterAnAsynchronousDispatch() throws InterruptedException {
         CompletableFuture<HttpResponse<String>> response = get("/suspend");
         suspended.take().dispatch("/refused");
@@ -340,6 +351,22 @@ class GuardFilterTest {
                 case "/refused-as-400" -> {
                     request.setAttribute("some.framework.ERROR", new IllegalArgumentException(refusal));
                     response.sendError(400);
+                }
+                case "/row" ->
+                    response.getWriter()
+                            .printf(
+                                    "row %s",
+                                    new Object() {
+                                        private int row;
+
+                                        @Override
+                                        public String toString() {
+                                            return Integer.toString(++row);
+                                        }
+                                    });
+                case "/busy/printf" -> {
+                    response.setStatus(503);
+                    response.getWriter().printf("%100000s", "busy");
                 }
                 case "/refused-in-form" -> {
                     request.setAttribute("some.framework.ERROR", new BadForm(new IllegalArgumentException(refusal)));

@@ -11,3 +11,6 @@
 **Test.** `GrpcGuardTest.aCallThatAnInterceptorStartsOutsideItsContextKeepsItsDeadline`, which failed before. The script answers 20 of 20.
 
 **Cost.** One entry in a concurrent map for each open call.
+
+**The script has a race of its own.** It once answered 19 of 20, with "Half-closed without a request". Its interceptor hangs both events on an unfinished future, which may then run them in reverse.
+With a pause of 20 ms after `startCall`, the unguarded server fails so 20 of 20 times. The script is unchanged.

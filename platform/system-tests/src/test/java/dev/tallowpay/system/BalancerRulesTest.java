@@ -2,6 +2,7 @@ package dev.tallowpay.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -131,7 +132,7 @@ class BalancerRulesTest {
 
     @ParameterizedTest
     @CsvSource({"1, 0.100", "3, 0.550"})
-    void afterSilentMachinesARoundGoesOnToAnotherAndCountsTheWait(int machines, double ahead) throws Exception {
+    void afterSilentMachinesARoundGoesOnToAnotherAndCountsTheWait(int machines, String ahead) throws Exception {
         var spent = new CopyOnWriteArrayList<String>();
         List<String> gateways = new ArrayList<>(List.of(gateway(exchange -> {
             spent.add(exchange.getRequestHeaders().getFirst("Spent-Seconds"));
@@ -140,21 +141,18 @@ class BalancerRulesTest {
         for (int i = 0; i < machines; i++) {
             gateways.add(silent());
         }
-        try (Nginx nginx = Nginx.start(dir, gateways)) {
+        try (Nginx nginx = Nginx.start(dir, gateways, "log_format tries $upstream_addr; access_log tries.log tries;")) {
             // The copy of a key that draws a silent machine again comes late, with the headers of its round's start.
             boolean walkedOn = false;
             for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
-                long start = System.nanoTime();
                 List<String> outcomes = outcomes(nginx.url(), "k" + key);
-                double took = (System.nanoTime() - start) / 1e9;
-                if (machines > 1 && outcomes.equals(List.of("unknown"))) {
-                    continue; // One key in 300 runs out of rounds.
-                }
-                assertThat(outcomes).containsExactly("applied");
-                String[] sum = spent.getLast().split("\\+", -1);
-                walkedOn = sum.length == 2
-                        && Double.parseDouble(sum[1]) == ahead
-                        && took > Double.parseDouble(sum[0]) + ahead - 0.055;
+                List<String> rounds = roundsOfRequest(key);
+                boolean ranOut =
+                        machines > 1 && rounds.size() == 9 && !rounds.getLast().endsWith(gateways.getFirst());
+                assertThat(outcomes).containsExactly(ranOut ? "unknown" : "applied");
+                walkedOn = !ranOut
+                        && rounds.getLast().contains(",")
+                        && spent.getLast().endsWith("+" + ahead);
             }
 
             assertThat(walkedOn).isTrue();
@@ -263,6 +261,13 @@ class BalancerRulesTest {
         servers.add(server);
         server.start();
         return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    /** The addresses that nginx tried in each round, with commas between. */
+    private List<String> roundsOfRequest(int number) throws IOException {
+        Path log = dir.resolve("tries.log");
+        Eventually.until("the log", () -> contentOf(log.toFile()).lines().count() > number);
+        return List.of(Files.readAllLines(log).get(number).split(" : ", -1));
     }
 
     /** Once its queue of two is full, it drops every SYN. */

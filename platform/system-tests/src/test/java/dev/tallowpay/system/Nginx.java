@@ -13,6 +13,10 @@ import java.util.List;
 /** nginx with the shipped configuration, in which only the addresses are changed. */
 record Nginx(Process process, URI url) implements AutoCloseable {
     static Nginx start(Path dir, List<String> gateways) throws IOException {
+        return start(dir, gateways, "access_log off;");
+    }
+
+    static Nginx start(Path dir, List<String> gateways, String logging) throws IOException {
         Shell.require("nginx");
         URI url = URI.create("http://127.0.0.1:" + freePort());
         String servers =
@@ -23,10 +27,10 @@ record Nginx(Process process, URI url) implements AutoCloseable {
         Path config = Files.writeString(dir.resolve("nginx.conf"), """
                 daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
                 http {
-                    access_log off; client_body_temp_path body; proxy_temp_path proxy;
+                    %s client_body_temp_path body; proxy_temp_path proxy;
                     fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
                     %s
-                }""".formatted(shipped));
+                }""".formatted(logging, shipped));
         Process process = new ProcessBuilder("nginx", "-e", "stderr", "-p", dir.toString(), "-c", config.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("nginx.out").toFile())

@@ -13,4 +13,4 @@ The boot's id was considered and dropped: after each boot the original would be 
 
 **Cost.** After a change of network cards, a rotation no longer rewrites the earlier backups, and their restore needs `--token-keys`.
 
-**Limit.** A clone with the same id and the same cards, or none, as in a container, still passed for the original. The boot's id was [taken up after all](seats-twin-poisons-backups.md).
+**Limit.** A clone that has the same id and sees the same cards, or none, as in a container, still passes for the original. Its commands read just what the original's would. `harness/finds/seats-twin-poisons-backups/run` shows it.

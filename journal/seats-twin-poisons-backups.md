@@ -6,19 +6,21 @@
 
 **Cause.** All that named a note's author was on the disk, or absent in a container.
 
-**Fix, for any clone that has booted.** The author now includes the boot's id and the folder's device. So only the very folder that took a backup, in the same boot, rewrites its keys.
-After a boot, a clone and the original are treated alike, and need not be told apart: each leaves a note, the backup keeps its keys, and a restore asks. If the original's folder is still there and agrees with the note, it does not ask.
-The boot's id had been dropped for making the original a stranger to its backups. That costs a question, where the other way gave a wrong answer.
+**Tried, and undone.** The author also had the boot's id, so that after a boot a clone and its original both only left a note, and a restore asked. That covered any clone that had booted.
+But it made every ordinary boot look like a copy of the folder. An independent tester then showed three wrong restores on one machine. The first is kept as a test:
+
+| After a boot | The restore |
+|---|---|
+| [Another user than the backup's rotates and retires](../harness/finds/ops-boot-revives-key-of-roots-backup/run) | Brought the retired key back, without asking |
+| The clock is set back, then a rotation and a retirement | The same |
+| A retired key is chosen again | Dropped the key in use |
+
+A boot is far more common than such a clone.
 
 **Tried on paper.** Taking a key only from a folder that continues the backup's history does not help: a clone that was made after the backup does continue it.
 Requiring that the backup's own processes still run would pass the script, whose cluster is stopped, but a clone of the memory has them too.
 
-**Tests.** `RestoreTest.aRotationOnACloneOfTheMachineNeverReplacesTheOriginalsKey`, whose new case failed before, and `harness/finds/seats-cloned-machine-poisons-backups/run --booted`. They show the command another boot's id in a mount namespace; no machine was cloned, and no test changes the device.
-
-**Cost.** If the keys were rotated in a later boot than a backup was taken in, and the folder is lost, its restore needs `--token-keys`. Each boot that rotates or backs up leaves a note of its own.
-
-**Still open.** A clone of a running machine's memory, with the same cards or none. Its commands read and write just what the original's would, and after those a restore must not revive the old key.
-Only asking after every rotation would cover it. `harness/finds/seats-twin-poisons-backups/run` shows it, unchanged.
+**Still open.** `harness/finds/seats-twin-poisons-backups/run` shows it.
 
 **A lead that was no bug.** A gateway that has disowned a retired key does not take it again when the file becomes `token.key.next`; `KeyWatchTest` now has that, and passed without a change.
 Once the key has left the folder, an operator who writes it to `token.key.next` has chosen it, as the manual describes.

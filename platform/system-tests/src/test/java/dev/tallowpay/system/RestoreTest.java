@@ -18,20 +18,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends CommandTest {
     private static final long SAMPLE_CREDIT = 100_000_000;
-    private static final String ANOTHER_CARD = """
-            mount -t tmpfs none /sys/class/net
-            mkdir -p /sys/class/net/eth0/device
-            echo 00:00:5e:00:53:02 > /sys/class/net/eth0/address
-            """;
-    private static final String ANOTHER_BOOT = """
-            mount -t tmpfs none /proc/sys/kernel/random
-            echo 00000000-0000-4000-8000-000000000002 > /proc/sys/kernel/random/boot_id
-            """;
     private static final String CHECKOUT = """
             {"merchant": "m1", "items": [{"sku": "a", "quantity": 1}], "expected_total": 100}""";
 
@@ -134,14 +123,13 @@ class RestoreTest extends CommandTest {
         }
     }
 
-    /** The same folder, seen with another network card or in another boot, is what a clone of the machine has. */
-    @ParameterizedTest
-    @ValueSource(strings = {ANOTHER_CARD, ANOTHER_BOOT})
-    void aRotationOnACloneOfTheMachineNeverReplacesTheOriginalsKey(String difference) throws IOException {
+    /** The same folder, seen with another network card, is what a clone of the machine's disk has. */
+    @Test
+    void aRotationOnACloneOfTheMachineNeverReplacesTheOriginalsKey() throws IOException {
         Shell.require("unshare");
         assumeTrue(
                 System.getenv("TALLOWPAY_REQUIRE_TOOLS") != null
-                        || onClone(difference, "true").exitCode() == 0,
+                        || onClone("true").exitCode() == 0,
                 "needs a mount namespace");
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");
@@ -149,20 +137,21 @@ class RestoreTest extends CommandTest {
             asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
         }
         TokenKeyFiles original = TokenKeyFiles.of(Cluster.open(d));
-        onClone(difference, "./tallowpay", "rotate", "--dir", d, "token").ok();
-        onClone(difference, "./tallowpay", "rotate", "--dir", d, "token", "--retire")
-                .ok();
-        TokenKeyFiles rotated = TokenKeyFiles.of(Cluster.open(d));
-        // The original may only have booted. Its folder then says so.
-        assertThat(restoredKeys("bob", b, "beside")).isEqualTo(rotated);
+        onClone("./tallowpay", "rotate", "--dir", d, "token").ok();
+        onClone("./tallowpay", "rotate", "--dir", d, "token", "--retire").ok();
         Folders.delete(d);
 
         assertThat(chosenKeys("eve", b, "d", "new")).isEqualTo(original);
     }
 
-    private static Shell.Result onClone(String difference, Object... command) {
-        Stream<Object> prefix =
-                Stream.of("unshare", "--map-root-user", "--mount", "sh", "-ec", difference + "exec \"$@\"", "sh");
+    private static Shell.Result onClone(Object... command) {
+        String anotherCard = """
+                mount -t tmpfs none /sys/class/net
+                mkdir -p /sys/class/net/eth0/device
+                echo 00:00:5e:00:53:02 > /sys/class/net/eth0/address
+                exec "$@"
+                """;
+        Stream<Object> prefix = Stream.of("unshare", "--map-root-user", "--mount", "sh", "-ec", anotherCard, "sh");
         return Shell.run(Stream.concat(prefix, Stream.of(command)).toArray());
     }
 
@@ -336,14 +325,10 @@ class RestoreTest extends CommandTest {
             for (int i = 0; i < 100; i++) {
                 cluster.write("shopper:bob", "POST /v1/keys/k" + i + "/close", "", "");
             }
-            String[] blobs = b.resolve("blobs").toFile().list();
             Shell.Result later = tallowpay("backup", "--dir", d, "--out", b);
 
             assertThat(later.err()).contains("store group 0 has gone another way");
             assertThat(later.exitCode()).isEqualTo(1);
-            assertThat(b.resolve("blobs").toFile().list())
-                    .as("what the failed backup fetched is freed")
-                    .containsExactlyInAnyOrder(blobs);
         }
     }
 

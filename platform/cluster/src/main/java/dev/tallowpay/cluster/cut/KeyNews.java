@@ -82,7 +82,7 @@ public final class KeyNews {
     }
 
     private static KeyNote current(Cluster cluster) throws IOException {
-        // There are several if the folder has been moved or copied, or its machine has booted.
+        // There are several if the folder has been moved or copied.
         Optional<KeyNote> last = own(cluster).notes().stream().max(Comparator.comparing(KeyNote::instant));
         return last.isPresent() ? renewed(cluster, last.get()) : first(cluster, Set.of(), List.of());
     }

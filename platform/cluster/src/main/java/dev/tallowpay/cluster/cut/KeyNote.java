@@ -36,14 +36,13 @@ record KeyNote(
     /** A backup, and the cluster that it is of. */
     record Source(String cluster, String backup) {}
 
-    /** It changes at each boot, since nothing that a disk holds tells a machine that has booted from a clone that has. */
     static String authorOf(Cluster cluster) throws IOException {
-        return "%s %s %s %s %s %s"
+        // Not the device, whose number may change at a boot.
+        return "%s %s %s %s %s"
                 .formatted(
                         cluster.id(),
                         cluster.host().orElse(""),
                         MachinePrint.of(Path.of("/")),
-                        Files.getAttribute(cluster.dir(), "unix:dev"),
                         Files.getAttribute(cluster.dir(), "unix:ino"),
                         cluster.dir());
     }

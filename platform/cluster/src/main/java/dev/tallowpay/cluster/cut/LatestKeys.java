@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /**
  * The token keys for a restore: the newest of the folder that took the backup, less any that it has retired. A copy of a
  * backup hears of no rotation, but the cluster's folder, the backup that it is a copy of and the user's {@link NoteBoard}
- * do. They also hear from other folders, and nothing tells a successor from a trial, a folder that moved from a copy, or a boot from a clone. So
+ * do. They also hear from other folders, and nothing tells a successor from a trial, or a folder that moved from a copy. So
  * if one of those has changed the keys, the operator must choose.
  *
  * @param found empty if every key that is left has been retired
@@ -117,13 +117,13 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
         if (chosen.isEmpty()) {
             String problem = choice.map(name -> "no token keys called " + name + " are known here")
                     .orElse(
-                            "the token keys were changed in another folder, or after a boot. That may have been the cluster or its successor, or only a trial, a copy or a clone");
+                            "the token keys were changed in another folder, which may be the cluster's successor, or only a trial or a copy");
             throw new InputException(claims.stream()
                     .map(claim -> "\n  --token-keys %s  %s".formatted(claim.name(), claim.description()))
                     .collect(Collectors.joining(
                             "",
                             problem
-                                    + ". Nothing was restored. Run this again with the option for the keys that your callers used last:",
+                                    + ". Nothing was restored. Run this again with the option for the folder that served your callers last:",
                             "")));
         }
         Set<String> retired =

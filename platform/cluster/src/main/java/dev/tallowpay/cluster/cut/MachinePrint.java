@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tallowpay.files.Sha256;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,18 +11,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Tells one boot of a machine from every other, and so from a clone of its disk. A clone of its memory keeps the boot's
- * id, but cannot share a network with the original and keep the addresses of its network cards.
+ * Tells a machine from a clone of its disk, and is the same after a boot. A clone may keep the machine's id, but it
+ * cannot share a network with the original and keep the addresses of its network cards.
  */
 final class MachinePrint {
     private MachinePrint() {}
 
     /** @param root of the file system */
     static String of(Path root) {
-        String facts = Stream.concat(
-                        Stream.of("etc/machine-id", "proc/sys/kernel/random/boot_id")
-                                .map(root::resolve),
-                        cardAddresses(root).stream())
+        String facts = Stream.concat(Stream.of(root.resolve("etc/machine-id")), cardAddresses(root).stream())
                 .map(MachinePrint::read)
                 .sorted()
                 .collect(Collectors.joining(" "));
@@ -42,10 +38,9 @@ final class MachinePrint {
     }
 
     private static String read(Path file) {
-        // Files.readString reads one byte first, after which a sysctl file may give no more.
-        try (Stream<String> lines = Files.lines(file)) {
-            return lines.collect(Collectors.joining());
-        } catch (IOException | UncheckedIOException absent) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException absent) {
             return "";
         }
     }

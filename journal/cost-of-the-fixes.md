@@ -65,3 +65,14 @@ each commit, and lost exactly the same number in each:
 
 So the pacer, the holds and the account of room decide as they did. The stores' new trims of native memory took 4.8 ms at most in a drill of one group at 20,000 a second, which lost nobody.
 Not ruled out: that the processes of 9dd0aac1 have more hiccups at the full peak. Three runs of each cannot tell that from the machine.
+
+## At the peak, on d6decb11
+
+The same again. All six runs passed, with all five promises and 1.17x.
+
+| Commit | p99 (ms) | CPU-µs a request | Checkouts lost to patience | Latency back after (s) |
+|---|---|---|---|---|
+| 391be1ff | 16.8, 19.4, 19.8 | 158, 150, 152 | 0, 2,676, 2,298 | 0.1, 0.1, 0.1 |
+| d6decb11 | **43.2, 22.2, 37.9** | 159, 157, 157 | 1,521, 2,043, 727 | 0.1, 0.1, 0.1 |
+
+This time the release lost as many shoppers. But each run of the fixes had a higher p99 than any of the release's, which the three earlier comparisons did not show. The cause was not looked for.

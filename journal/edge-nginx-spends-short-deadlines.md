@@ -15,3 +15,5 @@ Rounds that claim nothing were rejected: each draws afresh, and nginx's nine wou
 With three of four machines dead (`clients-nginx-redraws-dead-machine --most`), 2 of 600 still ran out of rounds, against 4 before.
 
 **Cost.** A request that meets a dead machine loses up to 0.1 s more of its deadline than it has used. If it then meets two more, or gateways that take over 50 ms to connect, that is 0.55 s as before.
+
+**The test's first version** told by 45 ms of timing whether a round had gone on. An independent tester showed that it missed a broken configuration on busy cores. It now reads that from nginx's log, and accepts `unknown` only after all nine rounds.

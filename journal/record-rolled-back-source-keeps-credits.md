@@ -13,6 +13,6 @@ so replicas of 0.4.0 in the same group store the same.
 Two other ways were rejected on paper. Learning from parcels would make replicas of two releases differ. Letting a move raise the watermark would stop a group that has lost nothing, and leave the same race after `accept-loss`.
 
 **Tests.** `RolledBackSourceTest`, and [the script](../harness/finds/record-rolled-back-source-keeps-credits/run). The added comparisons changed the schedules of `MoveSimulationTest`, where a check of the books then found a planted bug
-before any caller did. It now requires that a caller is wronged in one of the same 20 seeds, not in the first that fails.
+before any caller did. It now passes over seeds that end in that check, and the first of the same 20 that fails otherwise must wrong a caller. A first version passed over any failure, which a second reader found weaker.
 
 **Cost.** One more empty parcel between two groups after some elections.

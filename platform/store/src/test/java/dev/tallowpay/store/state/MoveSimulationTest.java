@@ -110,8 +110,12 @@ class MoveSimulationTest {
             simulation.run();
             return false;
         } catch (AssertionError e) {
-            return Stream.of(e.getStackTrace())
-                    .anyMatch(frame -> frame.getClassName().equals(MoveCallers.class.getName()));
+            if (Stream.of(e.getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("checkBooks"))) {
+                return false;
+            }
+            assertThat(e).hasStackTraceContaining(MoveCallers.class.getName());
+            return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -188,6 +188,12 @@ public final class Cluster {
         return slots().stream().filter(slot -> slot.tier() == tier).toList();
     }
 
+    /** Those in force, and those that a change under way may have launched already. */
+    List<Slot> slotsWithArrivals() {
+        Stream<Slot> arrivals = map().arrivals().stream().map(this::slot).filter(slot -> !isLocal(slot) || runs(slot));
+        return Stream.concat(slots().stream(), arrivals).toList();
+    }
+
     /** The slots whose processes run on this machine, those that a change under way is bringing included. */
     public List<Slot> localSlots() {
         Layout current = layout;

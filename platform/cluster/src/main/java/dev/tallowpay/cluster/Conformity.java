@@ -115,7 +115,8 @@ public final class Conformity {
     /** One line for each host whose gateways have an old token key that this folder has retired. */
     public List<String> missedRetirements() {
         // No gateway speaks for its host: it may be down, or have started since and let go of the key.
-        List<Slot> gateways = cluster.slots(Tier.GATEWAY).stream()
+        List<Slot> gateways = cluster.slotsWithArrivals().stream()
+                .filter(slot -> slot.tier() == Tier.GATEWAY)
                 .filter(slot -> !cluster.isLocal(slot) || cluster.pid(slot).isPresent())
                 .toList();
         Map<Slot, JsonNode> answers = memberships(gateways);

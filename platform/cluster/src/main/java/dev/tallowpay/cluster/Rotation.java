@@ -49,7 +49,7 @@ public final class Rotation {
     public void rotate() throws IOException {
         byte[] next = folder.locked(this::announce);
         String fingerprint = RotatingKey.fingerprint(next);
-        List<Slot> lacking = await(cluster.slots(), keys -> keys.contains(fingerprint));
+        List<Slot> lacking = await(cluster.slotsWithArrivals(), keys -> keys.contains(fingerprint));
         if (!lacking.isEmpty()) {
             throw new ClusterException(
                     "the new key is not in use yet, because %s have not confirmed it. Copy %s to every other host, see that its nodes answer, and run this again on each"
@@ -81,8 +81,8 @@ public final class Rotation {
                     .map(RotatingKey::fingerprint)
                     .toList();
         });
-        List<Slot> lagging =
-                await(cluster.slots().stream().filter(cluster::isLocal).toList(), kept::containsAll);
+        List<Slot> lagging = await(
+                cluster.slotsWithArrivals().stream().filter(cluster::isLocal).toList(), kept::containsAll);
         if (!lagging.isEmpty()) {
             throw new ClusterException(names(lagging) + " have not confirmed that they have let go of the old key");
         }

@@ -14,6 +14,8 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The files of a rotation, in a cluster whose nodes are stopped. */
 class KeyRotationTest {
@@ -109,6 +111,20 @@ class KeyRotationTest {
         assertThat(dir.resolve("token.key")).hasContent(first);
     }
 
+    @ParameterizedTest
+    @EnumSource(Rotation.Key.class)
+    void aHostThatAnUnfinishedChangeIsAddingIsWaitedFor(Rotation.Key key) throws IOException {
+        String shape = "{gateway: %d, pricing: 1, ledger: 1, store: 3, hosts: {a: 127.0.0.2%s}}";
+        Cluster a = Cluster.init(dir, topology(shape.formatted(1, ""))).onHost("a");
+        Topology larger = topology(shape.formatted(2, ", d: {address: 127.0.0.3, tiers: [gateway]}"));
+        try (FreePorts ports = new FreePorts(larger)) {
+            new Folder(dir).keep(Planner.plan(a.map(), larger, ports.beside(a.map())));
+        }
+        a.reload();
+
+        assertThatThrownBy(new Rotation(a, key)::rotate).hasMessageContaining("[gateway-1] have not confirmed");
+    }
+
     @Test
     void aKeyThatWasCopiedHereIsSyncedBeforeItReplacesTheOldOne() throws IOException {
         Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
@@ -138,10 +154,13 @@ class KeyRotationTest {
     }
 
     private Rotation rotationOnHostA(String topology) throws IOException {
-        Path file = Files.writeString(dir.resolve("t.yaml"), topology);
-        Cluster a = Cluster.init(dir, Topology.load(file.toString())).onHost("a");
+        Cluster a = Cluster.init(dir, topology(topology)).onHost("a");
         choose(SECOND);
         return new Rotation(a, Rotation.Key.TOKEN);
+    }
+
+    private Topology topology(String text) throws IOException {
+        return Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString());
     }
 
     private void choose(String key) throws IOException {

@@ -56,9 +56,11 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                 .toList();
         List<KeyNote> notes = newestFirst(backups, cluster);
         Claim claim = choose(claims(backup, contents, notes), choice);
+        TokenKeyFiles saved = contents.cluster().tokenKeys();
         Optional<Found> found = Stream.concat(
                         keysOf(notes.stream().filter(note -> note.held().equals(claim.held()))),
-                        Stream.of(new Found(contents.cluster().tokenKeys(), backup)))
+                        Stream.concat(Stream.of(saved), saved.rotatedTo(claim.held()).stream())
+                                .map(keys -> new Found(keys, backup)))
                 .flatMap(each ->
                         each.keys().without(claim.retired()).map(keys -> new Found(keys, each.place())).stream())
                 .findFirst();

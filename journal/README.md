@@ -428,3 +428,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a gateway's pause, merely refused keys crowded out those in doubt](edge-pause-makes-refused-closes-urgent.md)
 - [Price waiters pass the bound where each pricing node has little traffic](edge-price-waiters-pass-the-bound-when-spread.md)
 - [Checkouts that wait for a price keep keys in doubt open](edge-price-waiters-starve-closes.md)
+- [A rotation skipped a host that an unfinished `apply` was adding](ops-rotate-skips-arriving-host.md)
+- [A restore made a new key although the backup held the valid one](ops-restore-drops-next-key.md)

@@ -430,3 +430,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Checkouts that wait for a price keep keys in doubt open](edge-price-waiters-starve-closes.md)
 - [A rotation skipped a host that an unfinished `apply` was adding](ops-rotate-skips-arriving-host.md)
 - [A restore made a new key although the backup held the valid one](ops-restore-drops-next-key.md)
+- [A second restore borrowed the old folder's certificate](ops-second-restore-borrows-certificate.md)

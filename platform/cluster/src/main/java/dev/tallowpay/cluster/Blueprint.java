@@ -89,10 +89,19 @@ public record Blueprint(
      */
     Topology withCertificateAtHand(Folder folder, Topology topology) {
         KeyFiles own = topology.gatewayCertificate();
-        if (own == null || (Files.isReadable(own.certificate()) && Files.isReadable(own.key()))) {
+        if (own == null) {
             return topology;
         }
         KeyFiles kept = folder.keptCertificate();
+        if (Files.isReadable(own.certificate()) && Files.isReadable(own.key())) {
+            if (!own.key().endsWith(name(folder, kept.key()))) {
+                return topology;
+            }
+            // An earlier restore's copy, which may go with that folder.
+            folder.write(kept.certificate(), folder.read(own.certificate()));
+            folder.write(kept.key(), folder.read(own.key()));
+            return topology.withGatewayCertificate(kept);
+        }
         if (!secrets.containsKey(name(folder, kept.key()))) {
             throw new InputException(
                     "this backup has no copy of the gateway_certificate; put it at %s and its key at %s, and run this again"

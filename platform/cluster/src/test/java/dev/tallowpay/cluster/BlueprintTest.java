@@ -51,6 +51,12 @@ class BlueprintTest {
         assertThat(restored.certificate()).exists();
         assertThat(restored.key()).exists();
         assertThat(renamed.topologyEdited()).isFalse();
+
+        Seeding.begin(dir.resolve("second"), Blueprint.of(Cluster.open(renamed.dir())), "2", Optional.empty())
+                .close();
+        Folder second = new Folder(dir.resolve("second"));
+        assertThat(second.settings().gatewayCertificate()).isEqualTo(second.keptCertificate());
+        assertThat(second.keptCertificate().key()).hasSameBinaryContentAs(restored.key());
     }
 
     @Test

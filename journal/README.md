@@ -431,3 +431,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rotation skipped a host that an unfinished `apply` was adding](ops-rotate-skips-arriving-host.md)
 - [A restore made a new key although the backup held the valid one](ops-restore-drops-next-key.md)
 - [A second restore borrowed the old folder's certificate](ops-second-restore-borrows-certificate.md)
+- [Retries of excessive refunds overdraw the store's budget](record-excessive-refunds-overdraw-retry-budget.md)

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +24,6 @@ import java.util.stream.Collectors;
  */
 public record TokenKeyFiles(Map<String, String> byName) {
     private static final String IN_USE = "token.key";
-    private static final String NEXT = new RotatingKey(Path.of(IN_USE)).next().toString();
 
     public static TokenKeyFiles of(Cluster cluster) throws IOException {
         return read(new Folder(cluster.dir()));
@@ -54,7 +52,7 @@ public record TokenKeyFiles(Map<String, String> byName) {
     /** The fingerprints of all but the next key, which gateways may not have read yet. */
     public Set<String> broughtIntoUse() {
         Map<String, String> used = new TreeMap<>(byName);
-        used.remove(NEXT);
+        used.remove(new RotatingKey(Path.of(IN_USE)).next().toString());
         return new TokenKeyFiles(used).fingerprints();
     }
 
@@ -63,17 +61,6 @@ public record TokenKeyFiles(Map<String, String> byName) {
         Map<String, String> left = new TreeMap<>(byName);
         left.values().removeIf(key -> retired.contains(fingerprint(key)));
         return left.containsKey(IN_USE) ? Optional.of(new TokenKeyFiles(left)) : Optional.empty();
-    }
-
-    /**
-     * The next key alone, in use, if a folder that later held these fingerprints had kept it and given up the one in use.
-     * A folder that still held that one may have missed the next key's retirement too.
-     */
-    public Optional<TokenKeyFiles> rotatedTo(Set<String> held) {
-        return Optional.ofNullable(byName.get(NEXT))
-                .filter(next -> Base64.getDecoder().decode(next).length >= RotatingKey.MIN_BYTES)
-                .filter(next -> held.contains(fingerprint(next)) && Collections.disjoint(held, broughtIntoUse()))
-                .map(next -> new TokenKeyFiles(Map.of(IN_USE, next)));
     }
 
     private static String fingerprint(String encoded) {

@@ -204,28 +204,6 @@ class RestoreTest extends CommandTest {
     }
 
     @Test
-    void aKeyThatWasWaitingAtTheBackupIsRestoredUnlessItTooWasRetired() throws IOException {
-        Path d = dir.resolve("d");
-        Path b = dir.resolve("backup");
-        Path old = dir.resolve("old");
-        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
-            Files.writeString(d.resolve("token.key.next"), "n".repeat(32));
-            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
-        }
-        Files.move(b, old);
-        TokenKeyFiles waiting = rotated("ann", "d");
-        Path away = Files.move(d, dir.resolve("away"));
-        assertThat(restoredKeys("ann", old, "new")).isEqualTo(waiting);
-
-        Files.move(away, d);
-        rotated("ann", "d");
-        Folders.delete(d);
-        assertThat(restoredKeys("ann", old, "later").fingerprints())
-                .hasSize(1)
-                .doesNotContainAnyElementsOf(waiting.fingerprints());
-    }
-
-    @Test
     void aRestoreThatIsRepeatedAfterARetirementDropsTheKeyOfItsFirstTry() throws IOException {
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");

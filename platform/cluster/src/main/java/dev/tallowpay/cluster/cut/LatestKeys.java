@@ -56,11 +56,9 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                 .toList();
         List<KeyNote> notes = newestFirst(backups, cluster);
         Claim claim = choose(claims(backup, contents, notes), choice);
-        TokenKeyFiles saved = contents.cluster().tokenKeys();
         Optional<Found> found = Stream.concat(
                         keysOf(notes.stream().filter(note -> note.held().equals(claim.held()))),
-                        Stream.concat(Stream.of(saved), saved.rotatedTo(claim.held()).stream())
-                                .map(keys -> new Found(keys, backup)))
+                        Stream.of(new Found(contents.cluster().tokenKeys(), backup)))
                 .flatMap(each ->
                         each.keys().without(claim.retired()).map(keys -> new Found(keys, each.place())).stream())
                 .findFirst();

@@ -13,3 +13,6 @@
 **Cost.** A silent new host now holds up a rotation as one in force does, until it answers or the plan is taken back.
 
 **Not done.** `apply` still compares no keys when it puts a running gateway into service. It relies on the rotation having asked that gateway.
+
+**Left over**, from a second tester, with no wrong answer seen. `rotate token` does not wait for a silent store group that is only arriving. Replicas of a growth that was taken back can keep running on the old map.
+After a store move to a dead host, `rotate link` is blocked until `replace` has been run, and does not say so.

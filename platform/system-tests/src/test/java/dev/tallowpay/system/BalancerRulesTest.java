@@ -152,7 +152,7 @@ class BalancerRulesTest {
                 assertThat(outcomes).containsExactly(ranOut ? "unknown" : "applied");
                 walkedOn = !ranOut
                         && rounds.getLast().contains(",")
-                        && spent.getLast().endsWith("+" + ahead);
+                        && spent.getLast().matches("0\\.\\d+\\+" + ahead);
             }
 
             assertThat(walkedOn).isTrue();

@@ -325,10 +325,14 @@ class RestoreTest extends CommandTest {
             for (int i = 0; i < 100; i++) {
                 cluster.write("shopper:bob", "POST /v1/keys/k" + i + "/close", "", "");
             }
+            String[] blobs = b.resolve("blobs").toFile().list();
             Shell.Result later = tallowpay("backup", "--dir", d, "--out", b);
 
             assertThat(later.err()).contains("store group 0 has gone another way");
             assertThat(later.exitCode()).isEqualTo(1);
+            assertThat(b.resolve("blobs").toFile().list())
+                    .as("what the failed backup fetched is freed")
+                    .containsExactlyInAnyOrder(blobs);
         }
     }
 

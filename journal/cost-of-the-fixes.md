@@ -76,3 +76,14 @@ The same again. All six runs passed, with all five promises and 1.17x.
 | d6decb11 | **43.2, 22.2, 37.9** | 159, 157, 157 | 1,521, 2,043, 727 | 0.1, 0.1, 0.1 |
 
 This time the release lost as many shoppers. But each run of the fixes had a higher p99 than any of the release's, which the three earlier comparisons did not show. The cause was not looked for.
+
+## At 70% of capacity, on 00d81ec3
+
+`ledger-stall` as above. All five promises held in all six runs, and no shopper was lost. Each failure is of the scenario's limit of 20 ms for the p99 of refusals.
+
+| Commit | Verdicts | Checkouts a second | Refusal p99 (ms) | CPU-µs a request |
+|---|---|---|---|---|
+| 391be1ff | pass, pass, pass | 233,949, 226,773, 252,122 | 19.8, 18.6, 19.3 | 65, 64, 59 |
+| 00d81ec3 | **fail**, pass, **fail** | 206,240, 221,652, 229,176 | 22.9, 19.3, 20.6 | 70, 66, 65 |
+
+In each pair the fixes found less capacity, by 2 to 12%, and took more CPU. The comparison on 33feaace did not show that.

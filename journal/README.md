@@ -434,3 +434,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Retries of excessive refunds overdraw the store's budget](record-excessive-refunds-overdraw-retry-budget.md)
 - [A restore brings back a retired key from a stale `token.key.next`](ops-restore-revives-stale-next-key.md)
 - [A gateway whose plan was taken back comes into service with a retired key](ops-plan-taken-back-keeps-retired-key.md)
+- [The gRPC guard ran a queued call as another user](clients-grpc-queued-call-runs-as-another.md)
+- [An answered call counted as lost](clients-servlet-answered-call-counts-as-lost.md)
+- [A paused pricing node used a replaced price](core-paused-vm-uses-old-price.md)
+- [A paused ledger charged checkouts that had expired](record-paused-vm-charges-held-checkouts.md)
+- [A paused machine quotes a replaced price](record-paused-host-quotes-old-price.md)
+- [Cold callers share a backend unequally](library-inferred-shares-unequal.md)
+- [After a boot, a restore brought a retired key back](ops-boot-revives-key-of-roots-backup.md)
+- [Groups that lost their last writes together went unnoticed](record-K1-last-writes-rolled-back.md)
+- [A rollback that no witness survives](record-K1-no-witness-survives.md)
+- [`replace` trusted a survivor's recent copy](record-K2-replace-trusts-recent-disk.md)
+- [New machines from the first hand-out found the cluster again](record-K4-early-copies-on-new-machines.md)
+- [A host with an old map voted again](seats-old-map-votes-again.md)
+- [What became of the leads](leads.md)

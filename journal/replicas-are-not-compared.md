@@ -2,7 +2,7 @@
 
 **Found by** reading the code, as a lead.
 
-**Verdict.** It is a check that the store lacks, and no bug by itself: no two replicas have been seen to answer differently after the same entries.
+**Verdict.** It is a check that the store lacks, and no bug by itself. Replicas were later seen to answer differently in [two](store-rebuilt-replica-forgets-padded-keys.md) [cases](store-quoted-key-differs-by-replica.md), both after an upgrade and both fixed.
 
 Damage is covered by checksums on every read and by the scrub, and a folder of another history by its label and lineage. What remains is a state machine that is not deterministic. `ModelTest` holds its answers against a model.
 

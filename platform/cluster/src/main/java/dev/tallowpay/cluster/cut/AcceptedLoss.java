@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class AcceptedLoss {
     private static final String ACCOUNT = Books.LOSS + ":history";
     private static final String LOST = "history_lost";
+    private static final String UNCOMPARED = "awaits_comparison";
     private static final Duration REST = Duration.ofSeconds(1);
     private static final int READINGS = 10;
     private static final int TELLINGS = 10;
@@ -46,7 +47,7 @@ public final class AcceptedLoss {
             throw new InputException("there is no store group " + group);
         }
         noteLoss(groups, group);
-        if (groups.says(group, LOST) || groups.says(group, "awaits_comparison")) {
+        if (groups.says(group, LOST) || groups.says(group, UNCOMPARED)) {
             tellLeader(group);
         } else if (!Files.exists(unbooked)) {
             throw new InputException("store group " + group + " knows of no lost history");
@@ -60,7 +61,7 @@ public final class AcceptedLoss {
         }
     }
 
-    /** A group that has lost history holds an election first. */
+    /** A group that has lost history first compares it with the others, and holds an election. */
     private void tellLeader(int group) throws IOException {
         for (int telling = 1; ; telling++) {
             try {
@@ -70,7 +71,12 @@ public final class AcceptedLoss {
                 return;
             } catch (IOException e) {
                 if (telling == TELLINGS) {
-                    throw e;
+                    throw new Groups(cluster).says(group, UNCOMPARED)
+                            ? new IOException(
+                                    "store group %d must first compare its history with every other group; start them and a ledger, and run this again"
+                                            .formatted(group),
+                                    e)
+                            : e;
                 }
                 LockSupport.parkNanos(REST.toNanos());
             }
@@ -130,7 +136,7 @@ public final class AcceptedLoss {
             if (groups.says(group, LOST)) {
                 throw new IOException("store group " + group + " has lost history");
             }
-            heard &= !groups.says(group, "history_lost_by") && !groups.says(group, "awaits_comparison");
+            heard &= !groups.says(group, "history_lost_by") && !groups.says(group, UNCOMPARED);
         }
         return heard;
     }

@@ -115,7 +115,8 @@ final class Probation implements Service {
         }
         if (lacksWatermark()) {
             facts.putIfAbsent(Agreement.HISTORY_LOST, "this group lacks writes that its replicas had applied");
-        } else if (inDoubt()) {
+        }
+        if (lostAndUncompared() || (!lacksWatermark() && inDoubt())) {
             facts.put("awaits_comparison", "it takes no new keys until a ledger has reached every other group");
         }
     }
@@ -162,7 +163,7 @@ final class Probation implements Service {
                 replica.call(call, done);
             }
             case ACCEPT_LOSS -> {
-                if (open.getAsBoolean() && lostHistory() && forgottenTerms.leap()) {
+                if (lostAndUncompared() || (open.getAsBoolean() && lostHistory() && forgottenTerms.leap())) {
                     done.accept(NOT_YET);
                     return;
                 }
@@ -222,6 +223,11 @@ final class Probation implements Service {
     private boolean lacksWatermark() {
         Position mark = watermark.position();
         return mark.term() < raft.term() && open.getAsBoolean() && Openings.wentOnWithout(raft.lineage(), mark);
+    }
+
+    /** Old data may take slots for its own that another group holds by now, and only that group can say so. */
+    private boolean lostAndUncompared() {
+        return open.getAsBoolean() && lostHistory() && node.roster().shards() > 1 && !compared();
     }
 
     private boolean inDoubt() {

@@ -5,6 +5,7 @@ import static dev.tallowpay.store.replica.TestShard.eventually;
 import static dev.tallowpay.store.replica.TestShard.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.AcceptLoss;
@@ -105,6 +106,33 @@ class ProbationTest {
         shard.others(sleeper).forEach(ProbationTest::awaitSeat);
 
         eventually().until(this::awaitsComparison);
+    }
+
+    /** The other group may hold slots that the old data takes for its own. */
+    @Test
+    void aLossIsNotAcceptedBeforeTheComparison(@TempDir Path copies) throws IOException {
+        shard.replicas().forEach(TestReplica::stop);
+        for (TestReplica replica : List.copyOf(shard.replicas())) {
+            Folders.copy(
+                    shard.dataDir(replica.self()), copies.resolve(replica.self().name()));
+            shard.restart(replica);
+        }
+        shard.ask(ACCEPT_LOSS);
+        writeToAll("lost");
+        shard.replicas().forEach(TestReplica::stop);
+        for (TestReplica replica : List.copyOf(shard.replicas())) {
+            Folders.delete(shard.dataDir(replica.self()));
+            Folders.copy(copies.resolve(replica.self().name()), shard.dataDir(replica.self()));
+            shard.restart(replica);
+        }
+
+        // The first would only bring about an election.
+        for (int telling = 0; telling < 3; telling++) {
+            eventually().until(() -> shard.statusOfLeader().containsKey("history_lost"));
+            assertThat(shard.leader().call(ACCEPT_LOSS, AMPLE).join()).isNotInstanceOf(Reply.Answer.class);
+        }
+
+        assertThat(shard.statusOfLeader()).containsKeys("history_lost", "awaits_comparison");
     }
 
     private boolean awaitsComparison() {

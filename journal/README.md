@@ -447,3 +447,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New machines from the first hand-out found the cluster again](record-K4-early-copies-on-new-machines.md)
 - [A host with an old map voted again](seats-old-map-votes-again.md)
 - [What became of the leads](leads.md)
+- [After `accept-loss`, a growth's source swallowed confirmed credits](ops-accepted-source-swallows-credits.md)

@@ -31,12 +31,27 @@ The books balanced. It takes the same shopper, merchant and key, so a refund nev
 The first plan was to read only the sum of the credits. That is not enough: with credits of 100 and 300, a row of 50 means that 50 were refunded, or 250. So an order's first refund now notes, in a second row,
 which amount the first row began with. It does so with the same `initial_credit`, and needs no read.
 
-**Cost.** One more row for each refunded order, and a second copy of the transfer in a refund's log entry. A refund that the row covers is one store call, as before. One that it does not cover is three, and two log entries;
-its replay is one. Drills reckon one store call for every refund, so a mix of little but excessive refunds would overstate the store's amplification. No shipped scenario is near that. Speed was not measured.
+**Cost.** One more row for each refunded order, and a second copy of the transfer in a refund's log entry. A refund that the row covers is one store call, as before. One that it does not cover was three, and two log entries
+([now one call](record-excessive-refunds-overdraw-retry-budget.md) for an order that was paid once); its replay is one. Speed was not measured.
 During an upgrade, a ledger of 0.4.0 answers 503 `order_not_settled` for an order whose row is below zero, and a ledger or leader of 0.4.0 declines as before.
 
-**Still open.** If 0.4.0 made the order's first refund, nothing says what the row began with. The ledger assumes the largest credit. That never allows too much, but if the row began with a smaller one, the difference cannot be refunded.
-Only the merchant's events could tell, and a refund has no time to search them all. An order that was paid in format 1 has a row and no indexed credit, so by the code a second payment adds nothing to it; that was not run.
-
-**Tests.** `PaidAgainTest`: 11 of its first 12 cases failed without the fix, and the twelfth counts the store calls. Its `expectedToFail` case shows what is open.
+**Tests.** `PaidAgainTest`: 11 of its first 12 cases failed without the fix, and the twelfth counts the store calls.
 [The script](../harness/finds/ops-paid-again-shares-order-id/run) passes, with and without `--control`. A new ledger also gave the right answers to ordinary and excessive refunds before a group of 0.4.0, and before a mixed one.
+
+## Rows that an older release made
+
+**How it showed.** If 0.4.0 made the order's first refund, nothing said what the row began with. The ledger assumed the largest credit, so a refund of the difference got 409. An order of format 1 has a row and no indexed credit, so a second payment added nothing to it.
+
+**Fix.** The merchant's events under the id add up to what is refundable, in every format. The ledger now has two bounds on the further credits. It makes a refund that the lower covers, and declines one that passes the upper. Between them it answers 503 `order_not_settled`,
+and adds up the events in the background (`BaseSearch`), as far as the feed went when it read the row. That gives the base, which it notes for good with a plain `put`. It is 0 for an order of format 1. A query now says whether its shard has data of that format.
+
+| Rejected on paper | Why |
+|---|---|
+| Search within the attempt | A long history outlasts any deadline, and each page would count as a retry. |
+| Search backwards, and stop at the first indexed credit | 100 paid in format 1, 100 again and 100 refunded look there just like 100 paid once and refunded under 0.4.0. |
+| Resume a search that failed | The shard may have gone back meanwhile, and a sum over two histories could allow too much. |
+
+**Cost.** Such a refund waits for one read of the merchant's history, 256 events a call, and one order of a merchant at a time on each ledger. On a shard with data of format 1 that also befalls an excessive refund of an ordinary order that 0.4.0 had refunded, once for each order.
+A call that fails starts the search over. Its time on a long history was not measured.
+
+**Tests.** Nine cases of `PaidAgainTest` failed without the fix. Its refunds now come back once after `order_not_settled`. Real clusters of 0.4.0, upgraded node by node, and of format 1 were also taken through a loss and second payments, and refunded exactly what was credited.

@@ -18,6 +18,7 @@ import dev.tallowpay.store.api.Holding;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Read;
+import dev.tallowpay.store.api.SoleCredit;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Transaction;
@@ -74,12 +75,23 @@ public record Exchange(
 
     /** Decides the request's key by the first branch that holds; the last one must always hold. */
     public void write(Success success, Branch.Builder... branches) {
-        decide(success, transaction(branches));
+        decide(success, transaction(branches).end().finish());
     }
 
     /** Like {@link #write}, but if no branch holds then nothing was done, and {@code undecided} must answer. */
     public void tryWrite(Success success, Runnable undecided, Branch.Builder... branches) {
-        ask(transaction(branches), decision -> {
+        tryToDecide(success, undecided, transaction(branches).end().finish());
+    }
+
+    /** The same, with a last resort that the store tries before it gives up. */
+    public void tryWrite(Success success, Runnable undecided, SoleCredit lastResort, Branch.Builder... branches) {
+        FieldWriter transaction = transaction(branches)
+                .presentSpan(Transaction.IF_SOLE_CREDIT_FIELD_NUMBER, Span.of(lastResort.toByteArray()));
+        tryToDecide(success, undecided, transaction.end().finish());
+    }
+
+    private void tryToDecide(Success success, Runnable undecided, byte[] command) {
+        ask(command, decision -> {
             if (new FieldReader(decision).next()) {
                 new DecisionReader(this, success).accept(decision);
             } else {
@@ -88,13 +100,13 @@ public record Exchange(
         });
     }
 
-    private byte[] transaction(Branch.Builder... branches) {
+    private FieldWriter transaction(Branch.Builder... branches) {
         beginTransaction();
         for (Branch.Builder branch : branches) {
             writer.presentSpan(
                     Transaction.BRANCHES_FIELD_NUMBER, Span.of(branch.build().toByteArray()));
         }
-        return writer.end().finish();
+        return writer;
     }
 
     /** Begins a {@link StoreRequest} with a transaction under the request's key, for the caller to write its branches. */

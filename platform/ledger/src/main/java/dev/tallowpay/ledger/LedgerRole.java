@@ -19,7 +19,7 @@ public final class LedgerRole implements Role {
     private LedgerRole(Node node, long openingCredit) {
         this.node = node;
         accounts = new Accounts(openingCredit, InstantSource.system());
-        payments = new Payments(accounts);
+        payments = new Payments(accounts, new BaseSearch(node.loop()));
         settlement = new Settlement(node);
     }
 

@@ -52,9 +52,11 @@ final class Payments {
     }
 
     private final Accounts accounts;
+    private final BaseSearch search;
 
-    Payments(Accounts accounts) {
+    Payments(Accounts accounts, BaseSearch search) {
         this.accounts = accounts;
+        this.search = search;
     }
 
     void checkout(Exchange exchange) {
@@ -110,15 +112,29 @@ final class Payments {
                 Branches.decline(INSUFFICIENT_FUNDS).addConditions(covered)
             };
         };
+        Runnable baseUnknown = () -> {
+            search.begin(exchange, refundable);
+            exchange.answer(Response.newBuilder()
+                    .setRejection(Rejection.newBuilder().setReason(Rejection.Reason.ORDER_NOT_SETTLED)));
+        };
         exchange.tryWrite(
                 refunded,
                 () -> refundable.readFurtherCredits(
-                        exchange, further -> exchange.write(refunded, orExceeds(branches.apply(further)))),
+                        exchange,
+                        further -> exchange.tryWrite(
+                                refunded,
+                                baseUnknown,
+                                orExceeds(
+                                        branches.apply(further.least()),
+                                        refundable.fallsShort(amount, further.most())))),
+                refundable.ifPaidOnce(Branches.decline(REFUND_EXCEEDS_PAYMENT)),
                 branches.apply(0));
     }
 
-    private static Branch.Builder[] orExceeds(Branch.Builder[] branches) {
-        return Stream.concat(Stream.of(branches), Stream.of(Branches.decline(REFUND_EXCEEDS_PAYMENT)))
+    private static Branch.Builder[] orExceeds(Branch.Builder[] branches, Condition exceeds) {
+        return Stream.concat(
+                        Stream.of(branches),
+                        Stream.of(Branches.decline(REFUND_EXCEEDS_PAYMENT).addConditions(exceeds)))
                 .toArray(Branch.Builder[]::new);
     }
 

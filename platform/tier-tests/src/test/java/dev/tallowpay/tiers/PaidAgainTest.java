@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.domain.Decline;
+import dev.tallowpay.domain.Event;
+import dev.tallowpay.domain.Rejection;
+import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Mutation;
+import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Transaction;
+import dev.tallowpay.store.api.Transfers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shopper's shard loses a checkout that the merchant has kept, and the key is paid again. */
 class PaidAgainTest extends Shop {
@@ -69,25 +76,120 @@ class PaidAgainTest extends Shop {
     }
 
     @ParameterizedTest
-    @CsvSource({"100,100", "300,100"})
-    void aRefundByAnOlderLedgerCounts(long lost, long again) throws IOException {
-        payAndLose(lost, lost);
+    @CsvSource({"100,100,100", "300,300,100", "100,100,300", "100,50,300", "300,250,100"})
+    void aRefundByAnOlderLedgerCounts(long lost, long refunded, long again) throws IOException {
+        payAndLose(lost, refunded);
         forgetWhichCreditWasRefunded();
         pay(again);
 
-        assertExactlyRefundable(again);
+        assertExactlyRefundable(lost - refunded + again);
     }
 
-    /** A known issue: see journal/ops-paid-again-shares-order-id.md. */
+    @ParameterizedTest
+    @CsvSource({"100,300", "300,100"})
+    void soDoesOneThatCameAfterBothPayments(long lost, long again) throws IOException {
+        payAndLose(lost, 0);
+        pay(again);
+        assertThat(refund(50).hasRefunded()).isTrue();
+        forgetWhichCreditWasRefunded();
+
+        assertExactlyRefundable(350);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,0,100", "100,100,100", "100,50,300", "300,0,100"})
+    void aPaymentOfFormat1Counts(long lost, long refunded, long again) throws IOException {
+        payInFormat1AndLose(lost);
+        if (refunded > 0) {
+            assertThat(refund(refunded).hasRefunded()).isTrue();
+        }
+        pay(again);
+
+        assertExactlyRefundable(lost - refunded + again);
+    }
+
     @Test
-    void expectedToFailALargerPaymentAfterARefundByAnOlderLedgerCanBeRefundedWhole() throws IOException {
+    void anOrderThatWasPaidOnceGainsNothingBesideDataOfFormat1() {
+        world.shards.getLast().beganInFormat1();
+        pay(300);
+        assertThat(refund(100).hasRefunded()).isTrue();
+        forgetWhichCreditWasRefunded();
+
+        assertExactlyRefundable(200);
+    }
+
+    @Test
+    void refundsAndPaymentsDuringTheSearchOfALongHistoryCountOnce() throws IOException {
+        payAndLose(100, 50);
+        forgetWhichCreditWasRefunded();
+        for (int i = 0; i < 2_000; i++) {
+            changeMerchant(orderEvent("another" + i, 0));
+        }
+        payAndLose(300, 0);
+        List<Reply> meanwhile = new ArrayList<>();
+
+        Response first = world.ask(Calls.refund(merchant, "whole", order, 350));
+        world.send(0, Calls.refund(merchant, "part", order, 30), World.BUDGET, meanwhile::add);
+        pay(200);
+
+        assertThat(first.getRejection().getReason()).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
+        assertThat(World.answer(meanwhile.getFirst()).hasRefunded()).isTrue();
+        assertExactlyRefundable(520);
+    }
+
+    @Test
+    void aSearchThatIsBrokenOffIsMadeAgain() throws IOException {
         payAndLose(100, 100);
         forgetWhichCreditWasRefunded();
         pay(300);
-        Response whole = refund(300);
 
-        assertThatThrownBy(() -> assertThat(whole.hasRefunded()).isTrue()).isInstanceOf(AssertionError.class);
-        assertThat(whole.getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        world.ask(Calls.refund(merchant, "whole", order, 300));
+        world.shardOf(merchant).freeze();
+        world.time.pass(Duration.ofSeconds(10));
+        world.shardOf(merchant).thaw();
+
+        assertExactlyRefundable(300);
+    }
+
+    /** A known issue: see journal/ops-refund-of-lost-credit-waits-for-ever.md. */
+    @Test
+    void expectedToFailARefundOfALostCreditGetsAFinalAnswer() throws IOException {
+        Shard merchants = world.shards.getLast();
+        Shard.Rollback rollback = merchants.copyTo(folder.resolve("copy"));
+        pay(100);
+        lose(merchants, rollback);
+        world.time.pass(Duration.ofMinutes(1));
+        Rejection.Reason reason = refund(100).getRejection().getReason();
+
+        assertThat(world.balance(merchant)).isEqualTo(2_000);
+        assertThatThrownBy(() -> assertThat(reason).isNotEqualTo(Rejection.Reason.ORDER_NOT_SETTLED))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExcessiveRefundIsOneCallToTheStore(boolean format1) {
+        if (format1) {
+            world.shards.getLast().beganInFormat1();
+        }
+        pay(100);
+        List<StoreRequest> calls = paymentCallsFromNow();
+
+        assertThat(refund(101).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertThat(refund(60).hasRefunded()).isTrue();
+        assertThat(refund(41).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertThat(calls).hasSize(3);
+    }
+
+    /** A known issue: see journal/record-excessive-refunds-overdraw-retry-budget.md. */
+    @Test
+    void expectedToFailSoIsOneOfAnOrderThatWasPaidTwice() throws IOException {
+        payAndLose(100, 0);
+        pay(100);
+        List<StoreRequest> calls = paymentCallsFromNow();
+
+        assertThat(refund(201).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertThatThrownBy(() -> assertThat(calls).hasSize(1)).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -106,6 +208,16 @@ class PaidAgainTest extends Shop {
         assertThat(calls).hasSize(2);
     }
 
+    private List<StoreRequest> paymentCallsFromNow() {
+        List<StoreRequest> calls = new ArrayList<>();
+        world.onServed = (call, request) -> {
+            if (call.context().flow() == Flow.PAYMENT) {
+                calls.add(request);
+            }
+        };
+        return calls;
+    }
+
     private void assertExactlyRefundable(long amount) {
         assertThat(refund(amount + 1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
         assertThat(refund(amount - 1).hasRefunded()).isTrue();
@@ -122,9 +234,13 @@ class PaidAgainTest extends Shop {
             assertThat(refund(refunded).hasRefunded()).isTrue();
             settle();
         }
+        lose(shoppers, rollback);
+    }
+
+    private void lose(Shard shard, Shard.Rollback rollback) throws IOException {
         rollback.run();
         world.time.pass(Duration.ofSeconds(5));
-        shoppers.serve(StoreRequest.newBuilder()
+        shard.serve(StoreRequest.newBuilder()
                 .setAcceptLoss(AcceptLoss.getDefaultInstance())
                 .build()
                 .toByteArray());
@@ -133,13 +249,43 @@ class PaidAgainTest extends Shop {
 
     /** Leaves the order's rows as a ledger of 0.4.0 does. */
     private void forgetWhichCreditWasRefunded() {
+        changeMerchant(Mutation.newBuilder().setDelete("b" + order).build());
+    }
+
+    /** Format 1 sent the merchant these mutations, and no credit. The shopper's shard never hears of the payment. */
+    private void payInFormat1AndLose(long total) throws IOException {
+        try (World other = new World(1, 1, 1, 2)) {
+            other.ask(Calls.setPrice(merchant, "price", "tea", 100));
+            order = other.ask(buyTea("k", 1, 100)).getReceipt().getOrderId();
+        }
+        world.shards.getLast().beganInFormat1();
+        changeMerchant(
+                Ops.add(Transfers.balance(0), total),
+                orderEvent(order, total),
+                Mutation.newBuilder()
+                        .setPut(Mutation.Put.newBuilder().setRow("o" + order).setNumber(total))
+                        .build());
+    }
+
+    private Mutation orderEvent(String id, long total) {
+        return Ops.append(
+                Transfers.ACCOUNT,
+                Event.newBuilder()
+                        .setKind(Event.Kind.ORDER)
+                        .setOrderId(id)
+                        .setChange(total)
+                        .setCounterparty(shopper)
+                        .build()
+                        .toByteString());
+    }
+
+    private void changeMerchant(Mutation... mutations) {
         world.shards
                 .getLast()
                 .serve(StoreRequest.newBuilder()
                         .setTransaction(Transaction.newBuilder()
                                 .setOwner(merchant)
-                                .addBranches(Branch.newBuilder()
-                                        .addMutations(Mutation.newBuilder().setDelete("b" + order))))
+                                .addBranches(Branch.newBuilder().addAllMutations(List.of(mutations))))
                         .build()
                         .toByteArray());
     }
@@ -151,7 +297,14 @@ class PaidAgainTest extends Shop {
         settle();
     }
 
+    /** Comes back once if it is told to. */
     private Response refund(long amount) {
-        return world.ask(Calls.refund(merchant, "refund" + keys++, order, amount));
+        Request.Builder refund = Calls.refund(merchant, "refund" + keys++, order, amount);
+        Response first = world.ask(refund);
+        if (first.getRejection().getReason() != Rejection.Reason.ORDER_NOT_SETTLED) {
+            return first;
+        }
+        settle();
+        return world.ask(refund);
     }
 }

@@ -8,6 +8,7 @@ import dev.tallowpay.store.api.Giving;
 import dev.tallowpay.store.api.Move;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.replica.SoleCreditCheck;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -31,11 +32,11 @@ final class Shard implements AutoCloseable {
         // As a leader opens its term.
         state.apply(1, 1, 0, List.of(), false);
         host = new Host(time);
-        host.handler = (call, done) -> {
-            byte[] answer = serve(call.body());
+        var leader = new SoleCreditCheck((call, done) -> done.accept(new Reply.Answer(serve(call.body()))));
+        host.handler = (call, done) -> leader.call(call, reply -> {
             served.accept(call, call.as(StoreRequest.parser()));
-            done.accept(new Reply.Answer(answer));
-        };
+            done.accept(reply);
+        });
         host.every(Duration.ofMillis(100), state::maintain);
     }
 
@@ -43,6 +44,10 @@ final class Shard implements AutoCloseable {
     Rollback copyTo(Path folder) throws IOException {
         state.checkpoint(folder);
         return () -> state.restore(folder, () -> false);
+    }
+
+    void beganInFormat1() {
+        state.beganInFormat1();
     }
 
     interface Rollback {

@@ -147,7 +147,7 @@ public final class Replica implements Role {
                 watermark,
                 applier::status,
                 intake::open,
-                new SpellingCheck(applier::status, this::take));
+                new SpellingCheck(applier::status, new SoleCreditCheck(this::take)));
         console = new StoreConsole(node, probation, applier, folder.snapshots());
     }
 

@@ -61,6 +61,10 @@ final class Owner {
         return reference.isEmpty() ? List.of() : accounts.creditsTo(key, reference.toByteArray());
     }
 
+    boolean mayHaveDataOfFormat1() {
+        return storage.origins().accountsInHeads();
+    }
+
     void setTotal(int number, long value) {
         if (number == Transfers.ACCOUNT) {
             accounts.setBalance(accounts.find(key), value);

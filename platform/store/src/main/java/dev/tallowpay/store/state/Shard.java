@@ -285,6 +285,7 @@ final class Shard {
         Findings.Builder findings = Findings.newBuilder()
                 .addAllFound(Reads.find(owner, query.getReadsList()))
                 .addAllCredits(owner.credits(query.getCreditReferenceBytes()))
+                .setCreditsMayLackFormat1(!query.getCreditReference().isEmpty() && owner.mayHaveDataOfFormat1())
                 .setChangesPosition(published.position());
         if (Shelves.isShelf(query.getOwner())) {
             findings.setHolding(holdings.describe()).setChangesMark(published.mark());

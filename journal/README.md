@@ -432,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore made a new key although the backup held the valid one](ops-restore-drops-next-key.md)
 - [A second restore borrowed the old folder's certificate](ops-second-restore-borrows-certificate.md)
 - [Retries of excessive refunds overdraw the store's budget](record-excessive-refunds-overdraw-retry-budget.md)
+- [A refund of an order whose credit was lost gets 503 for ever](ops-refund-of-lost-credit-waits-for-ever.md)
 - [A restore brings back a retired key from a stale `token.key.next`](ops-restore-revives-stale-next-key.md)
 - [A gateway whose plan was taken back comes into service with a retired key](ops-plan-taken-back-keeps-retired-key.md)
 - [The gRPC guard ran a queued call as another user](clients-grpc-queued-call-runs-as-another.md)

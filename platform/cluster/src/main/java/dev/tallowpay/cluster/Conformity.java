@@ -25,6 +25,7 @@ import javax.net.ssl.SSLException;
  */
 public final class Conformity {
     private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(3);
     private static final String CERTIFICATES = "certificate authority";
     private static final String LINK_KEY = "link.key";
     private static final String TOKEN_KEY = "token.key";
@@ -112,6 +113,14 @@ public final class Conformity {
                                 .allMatch(answer -> tokenKeysIn(answer).equals(own)));
     }
 
+    /** The fingerprints of the token keys that rotations have replaced, on any host that answers. Release 0.4.0 names none. */
+    public Set<String> replacedTokenKeys() {
+        return answers(witnesses(), DISK_PATIENCE, "replaced-token-keys").values().stream()
+                .flatMap(answer -> answer.path("replaced").valueStream())
+                .map(JsonNode::asText)
+                .collect(Collectors.toSet());
+    }
+
     /** One line for each host whose gateways have an old token key that this folder has retired. */
     public List<String> missedRetirements() {
         // No gateway speaks for its host: it may be down, or have started since and let go of the key.
@@ -143,15 +152,19 @@ public final class Conformity {
         return witnesses().stream().filter(slot -> slot.tier() == Tier.GATEWAY).toList();
     }
 
-    /** Of those that answer. */
     private Map<Slot, JsonNode> memberships(List<Slot> slots) {
+        return answers(slots, PATIENCE, "membership");
+    }
+
+    /** Of those that answer. */
+    private Map<Slot, JsonNode> answers(List<Slot> slots, Duration patience, String command) {
         if (slots.isEmpty()) {
             return Map.of();
         }
         Consoles consoles = new Consoles(cluster);
         return Consoles.each(slots, slot -> {
                     try {
-                        return Stream.of(Map.entry(slot, consoles.ask(slot, PATIENCE, "membership")));
+                        return Stream.of(Map.entry(slot, consoles.ask(slot, patience, command)));
                     } catch (IOException silent) {
                         return Stream.<Map.Entry<Slot, JsonNode>>empty();
                     }

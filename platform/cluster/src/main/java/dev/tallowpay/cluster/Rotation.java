@@ -116,6 +116,10 @@ public final class Rotation {
             if (Files.exists(files.previous())) {
                 byte[] previous = folder.read(files.previous());
                 if (!Arrays.equals(previous, folder.read(files.current()))) {
+                    // A host that missed the key's turn, and was given the key files, has it twice.
+                    if (isWaiting(previous)) {
+                        folder.delete(files.next());
+                    }
                     noteReplaced(previous);
                 }
             }
@@ -177,8 +181,13 @@ public final class Rotation {
         }
         return slot.tier() == Tier.STORE
                 && !isHeardOf(slot, asked)
-                && cluster.slots(Tier.STORE).stream()
-                                .filter(replica -> replica.group() == slot.group() && !isHeardOf(replica, asked))
+                && asked.stream()
+                                .map(Holder::slot)
+                                .filter(replica -> replica.tier() == Tier.STORE && replica.group() == slot.group())
+                                .filter(replica -> !isHeardOf(replica, asked))
+                                // A seat that is moving has two holders, and either may have it when a gateway asks.
+                                .map(Slot::index)
+                                .distinct()
                                 .count()
                         > Roster.REPLICAS / 2;
     }

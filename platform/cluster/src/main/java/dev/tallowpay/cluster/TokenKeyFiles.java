@@ -49,6 +49,21 @@ public record TokenKeyFiles(Map<String, String> byName) {
         return byName.values().stream().map(TokenKeyFiles::fingerprint).collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** The fingerprint of the key in use; empty if there is none. */
+    public String inUse() {
+        return Optional.ofNullable(byName.get(IN_USE))
+                .map(TokenKeyFiles::fingerprint)
+                .orElse("");
+    }
+
+    /** The key with this fingerprint alone, in use. Empty if it is none of these. */
+    public Optional<TokenKeyFiles> using(String fingerprint) {
+        return byName.values().stream()
+                .filter(key -> fingerprint(key).equals(fingerprint))
+                .findAny()
+                .map(key -> new TokenKeyFiles(Map.of(IN_USE, key)));
+    }
+
     /** The fingerprints of all but the next key, which gateways may not have read yet. */
     public Set<String> broughtIntoUse() {
         Map<String, String> used = new TreeMap<>(byName);

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,18 @@ class KeyRotationTest {
 
         assertThat(new ReplacedKeys(dir.resolve("token.key")).read())
                 .containsExactly(RotatingKey.fingerprint(SECOND.getBytes(UTF_8)));
+    }
+
+    /** So it is on a host that missed two rotations, and was given the key files before the second had ended. */
+    @Test
+    void aRetiredKeyDoesNotStayAsTheNextOne() throws IOException {
+        Rotation rotation = new Rotation(Cluster.init(dir, Topology.load("tiny")), Rotation.Key.TOKEN);
+        choose(SECOND);
+        Files.writeString(dir.resolve("token.key.previous"), SECOND);
+
+        rotation.retire();
+
+        assertThat(accepted()).doesNotContain(SECOND);
     }
 
     @Test
@@ -123,6 +137,23 @@ class KeyRotationTest {
         a.reload();
 
         assertThatThrownBy(new Rotation(a, key)::rotate).hasMessageContaining("[gateway-1] have not confirmed");
+    }
+
+    @Test
+    void replicasThatAnUnfinishedChangeIsAddingOrMovingAreWaitedFor() throws IOException {
+        String shape = "{gateway: 1, pricing: 1, ledger: 1, store: %d, hosts: {a: 127.0.0.2%s}}";
+        Cluster a = Cluster.init(dir, topology(shape.formatted(3, ""))).onHost("a");
+        String others = Stream.of(3, 4, 5)
+                .map(n -> ", h%1$d: {address: 127.0.0.%1$d, tiers: [store]}".formatted(n))
+                .collect(Collectors.joining());
+        Topology larger = topology(shape.formatted(6, others));
+        try (FreePorts ports = new FreePorts(larger)) {
+            new Folder(dir).keep(Planner.plan(a.map(), larger, ports.beside(a.map())));
+        }
+        a.reload();
+
+        assertThatThrownBy(new Rotation(a, Rotation.Key.TOKEN)::rotate)
+                .hasMessageContaining("[store-1, store-2, store-3, store-5] have not confirmed");
     }
 
     @Test

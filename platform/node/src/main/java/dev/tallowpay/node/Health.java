@@ -46,14 +46,14 @@ final class Health {
     }
 
     boolean ready() {
-        return !draining && role.ready();
+        return !draining && role.ready() && !membership.isAsking();
     }
 
     String state() {
         if (draining) {
             return "draining";
         }
-        return role.ready() ? "ready" : "starting";
+        return ready() ? "ready" : "starting";
     }
 
     Map<String, Object> status() {

@@ -88,6 +88,11 @@ public final class Membership {
         return check;
     }
 
+    /** Whether this is a gateway whose {@link TokenKeyCheck} has yet to ask a first group. */
+    boolean isAsking() {
+        return self.tier() == Tier.GATEWAY && !check.hasAsked();
+    }
+
     /** Whether this is a gateway that refuses every request, because its {@link TokenKeyCheck} has had no answer. */
     boolean awaitsConfirmation() {
         return self.tier() == Tier.GATEWAY && !check.passed();
@@ -102,6 +107,11 @@ public final class Membership {
         return self.tier() == Tier.STORE
                 ? opinionOn(question).thenApply(Opinion::bytes)
                 : check.relay(question).thenApply(Opinion::bytes);
+    }
+
+    /** The console's command for this host's {@link ReplacedKeys}. */
+    CompletableFuture<byte[]> replacedTokenKeys() {
+        return CompletableFuture.supplyAsync(() -> JsonLine.of(Map.of("replaced", replaced.read())), thread);
     }
 
     private CompletableFuture<Opinion> opinionOn(Question question) {

@@ -79,6 +79,10 @@ final class RunningNode {
             recollections.start(roster);
         }
         membership.followRotations(rpc);
+        if (config.tier() == Tier.GATEWAY) {
+            // A rotation waits only for the gateways that the map has.
+            map.onReturn(membership::checkTokenKey);
+        }
         // The exit drains the node, as a signal does.
         map.follow(rpc, System::exit);
         if (map.isNewcomer()) {
@@ -109,6 +113,7 @@ final class RunningNode {
             case "vote" -> map.vote(words.subList(1, words.size()));
             case "reach" -> Reach.answer(self, words.subList(1, words.size()));
             case "membership" -> membership.answer(words.subList(1, words.size()));
+            case "replaced-token-keys" -> membership.replacedTokenKeys();
             default -> role.console().answer(words);
         });
         InetAddress admin = config.publicAdmin() ? self.address().getAddress() : InetAddress.ofLiteral("127.0.0.1");

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -90,36 +91,48 @@ final class TokenKeyCheck {
         }
     }
 
+    /** One run of the check. An answer to an earlier one may be from before a rotation. */
+    private record Inquiry(CompletableFuture<Boolean> asked, AtomicBoolean passed) {
+        Inquiry() {
+            this(new CompletableFuture<>(), new AtomicBoolean());
+        }
+    }
+
     private final Supplier<Roster> rosters;
     private final PeerConsoles consoles;
-    private final CompletableFuture<Boolean> asked = new CompletableFuture<>();
-    private volatile boolean passed;
+    private volatile Inquiry latest = new Inquiry();
 
     TokenKeyCheck(Supplier<Roster> rosters, PeerConsoles consoles) {
         this.rosters = rosters;
         this.consoles = consoles;
     }
 
-    /** For a gateway. It ends the process if the store's hosts know another token key. */
+    /** For a gateway. It ends the process if the store's hosts know another token key. Each call begins anew. */
     void start(Peer self, KeyWatch own, ReplacedKeys replaced) {
+        Inquiry inquiry = new Inquiry();
+        latest = inquiry;
         Roster roster = rosters.get();
         if (Stream.of(Tier.GATEWAY, Tier.STORE)
                 .flatMap(tier -> roster.tier(tier).stream())
                 .allMatch(self::sharesMachineWith)) {
-            passed = true;
-            asked.complete(true);
+            inquiry.passed.set(true);
+            inquiry.asked.complete(true);
         } else {
-            Thread.ofPlatform().name("token-key").daemon().start(() -> run(self, own, replaced));
+            Thread.ofPlatform().name("token-key").daemon().start(() -> run(inquiry, self, own, replaced));
         }
     }
 
     /** Returns once one group has been asked, whether or not it answered. */
     void awaitFirstAnswer() {
-        asked.join();
+        latest.asked.join();
+    }
+
+    boolean hasAsked() {
+        return latest.asked.isDone();
     }
 
     boolean passed() {
-        return passed;
+        return latest.passed.get();
     }
 
     /** For a node that a gateway asks in the store's place. */
@@ -127,7 +140,7 @@ final class TokenKeyCheck {
         return CompletableFuture.supplyAsync(() -> askGroup(question, PATIENCE), Thread::startVirtualThread);
     }
 
-    private void run(Peer self, KeyWatch own, ReplacedKeys replaced) {
+    private void run(Inquiry inquiry, Peer self, KeyWatch own, ReplacedKeys replaced) {
         for (int turn = 0; ; turn++) {
             Roster roster = rosters.get();
             Question question = new Question(turn % roster.shards(), own.prints(), replaced.read());
@@ -150,15 +163,15 @@ final class TokenKeyCheck {
                 own.disown(question.keys().outgoing());
             }
             if (opinion != Opinion.SILENT) {
-                passed = true;
+                inquiry.passed.set(true);
             } else if (turn == 0) {
                 LOG.log(Level.WARNING, "refusing requests until two replicas of a store group confirm the token key");
             }
-            asked.complete(true);
-            if (opinion == Opinion.SAME || opinion == Opinion.RETIRED) {
+            inquiry.asked.complete(true);
+            if (opinion == Opinion.SAME || opinion == Opinion.RETIRED || !inquiry.equals(latest)) {
                 return;
             }
-            LockSupport.parkNanos((passed ? PAUSE_DURING_UPGRADE : PAUSE).toNanos());
+            LockSupport.parkNanos((passed() ? PAUSE_DURING_UPGRADE : PAUSE).toNanos());
         }
     }
 

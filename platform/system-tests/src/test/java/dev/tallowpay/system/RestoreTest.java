@@ -204,6 +204,54 @@ class RestoreTest extends CommandTest {
     }
 
     @Test
+    void aKeyThatWasWaitingAtTheBackupIsRestoredIfItIsTheOneInUse() throws IOException {
+        Path d = dir.resolve("d");
+        Path b = dir.resolve("backup");
+        Path old = dir.resolve("old");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            Files.writeString(d.resolve("token.key.next"), "n".repeat(32));
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        Files.move(b, old);
+        TokenKeyFiles waiting = rotated("ann", "d");
+        Path away = Files.move(d, dir.resolve("away"));
+        assertThat(restoredKeys("ann", old, "new")).isEqualTo(waiting);
+
+        // As on a host that missed the key's retirement, and was then given the newest key.
+        Files.move(away, d);
+        Files.move(d.resolve("token.key"), d.resolve("token.key.next"));
+        Files.writeString(d.resolve("token.key"), "m".repeat(32));
+        assertThat(runAs("ann", "rotate", "--dir", d, "token", "--retire").err())
+                .contains("not in use yet");
+        Folders.delete(d);
+        assertThat(restoredKeys("ann", old, "later").fingerprints())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(waiting.fingerprints());
+    }
+
+    @Test
+    void aNextKeyIsLeftOutOnlyIfOtherHostsHaveRetiredIt() throws IOException {
+        initThreeHosts(1);
+        upOnHosts("a", "b", "c");
+        Path c = dir.resolve("c");
+        Path b = dir.resolve("backup");
+        TokenKeyFiles inUse = TokenKeyFiles.of(Cluster.open(c));
+        String next = "n".repeat(64);
+        Files.writeString(c.resolve("token.key.next"), next);
+        asUser("ann", "backup", "--dir", c, "--out", b);
+        assertThat(restoredKeys("ann", b, "waiting").byName()).containsKey("token.key.next");
+
+        Files.writeString(dir.resolve("a/token.key.previous"), next);
+        asUser("bob", "rotate", "--dir", dir.resolve("a"), "token", "--retire");
+        asUser("ann", "backup", "--dir", c, "--out", b);
+        assertThat(restoredKeys("ann", b, "retired")).isEqualTo(inUse);
+
+        assertThat(runAs("ann", "rotate", "--dir", c, "token", "--retire").err())
+                .contains("not in use yet");
+        assertThat(restoredKeys("ann", b, "after-more-news")).isEqualTo(inUse);
+    }
+
+    @Test
     void aRestoreThatIsRepeatedAfterARetirementDropsTheKeyOfItsFirstTry() throws IOException {
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");

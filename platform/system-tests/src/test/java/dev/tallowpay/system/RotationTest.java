@@ -141,6 +141,40 @@ class RotationTest extends CommandTest {
     }
 
     @Test
+    void aGatewayThatSleptThroughItsRemovalAndARotationIsNotPutBackIntoService() throws IOException {
+        Path a = dir.resolve("a");
+        String shape = "{gateway: %d, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {a: 127.0.0.2%s}}";
+        int port = freeBasePort();
+        Path small = Files.writeString(dir.resolve("small.yaml"), shape.formatted(1, port, ""));
+        Path large = Files.writeString(
+                dir.resolve("large.yaml"), shape.formatted(2, port, ", d: {address: 127.0.0.3, tiers: [gateway]}"));
+        tallowpay("init", "--dir", a, "--topology", small).ok();
+        copy(a, dir.resolve("d"));
+        upOnHosts("a");
+        killOnceItSays("To add", "apply", "--dir", a, "--topology", large);
+        killOnceItSays("Starting gateway-1", "apply", "--dir", dir.resolve("d"), "--host", "d", "--topology", large);
+        Cluster d = Cluster.open(dir.resolve("d")).onHost("d");
+        d.start(d.localSlots());
+        Eventually.until("the new gateway", () -> d.status().getFirst().state() == NodeStatus.State.READY);
+        ProcessHandle gateway = process(d, "gateway-1");
+        Shell.run("kill", "-STOP", gateway.pid()).ok();
+        try {
+            tallowpay("apply", "--dir", a, "--topology", small).ok();
+            tallowpay("rotate", "--dir", a, "token").ok();
+            tallowpay("rotate", "--dir", a, "token", "--retire").ok();
+            killOnceItSays("To add", "apply", "--dir", a, "--topology", large);
+        } finally {
+            Shell.run("kill", "-CONT", gateway.pid()).ok();
+        }
+
+        killOnceItSays("Waiting for gateway-1 on d (not up)", "apply", "--dir", a, "--topology", large);
+
+        Eventually.until("the gateway with the retired key to end", () -> !gateway.isAlive());
+        assertThat(d.logTail(d.slot("gateway-1"))).contains("another token.key");
+        assertThat(Cluster.open(a).slots(Tier.GATEWAY)).hasSize(1);
+    }
+
+    @Test
     void aGatewayAsksFromItsOwnAddressAndSaysWhyItRefusesMeanwhile() throws IOException {
         initThreeHosts(1);
         Cluster a = Cluster.open(dir.resolve("a")).onHost("a");

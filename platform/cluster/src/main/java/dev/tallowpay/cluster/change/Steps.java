@@ -61,17 +61,27 @@ final class Steps {
             Census census = new Census(cluster, consoles, awaited);
             restarted.removeIf(census::ready);
             restarted.retainAll(map.postings());
-            Predicate<Posting> ready = node -> node.spare() || census.ready(node);
+            List<Posting> behind = gatewaysBehind(map, census);
+            directory.tell(behind.stream().map(cluster::slot).toList());
+            Predicate<Posting> ready = node -> node.spare() || (census.ready(node) && !behind.contains(node));
             Map<Posting, String> cutOff = new Routes(cluster, consoles)
                     .lacking(map, due(map, ready).stream().filter(census::ready).toList());
             if (!(list(due(map, ready.and(node -> !cutOff.containsKey(node))))
                     || dropLeavers(map)
                     || beginMove(map)
                     || awaited.isEmpty())) {
-                waitFor(awaited, census, cutOff.values());
+                waitFor(awaited, census, behind, cutOff.values());
                 directory.refresh();
             }
         }
+    }
+
+    /** One that has missed maps may have missed a rotation of the token key. It checks that when it gets this map. */
+    private static List<Posting> gatewaysBehind(ClusterMap map, Census census) {
+        return map.arrivals().stream()
+                .filter(node -> node.tier() == Tier.GATEWAY && census.ready(node))
+                .filter(node -> census.facts(node).path("map").asInt() < map.version())
+                .toList();
     }
 
     private static List<Posting> due(ClusterMap map, Predicate<Posting> ready) {
@@ -163,9 +173,11 @@ final class Steps {
         return others.stream().allMatch(new Census(cluster, consoles, others)::ready);
     }
 
-    private void waitFor(List<Posting> awaited, Census census, Collection<String> missingRoutes) {
+    private void waitFor(List<Posting> awaited, Census census, List<Posting> behind, Collection<String> missingRoutes) {
         List<String> obstacles = Stream.concat(
-                        awaited.stream().filter(node -> !census.ready(node)).map(census::describe),
+                        awaited.stream()
+                                .filter(node -> !census.ready(node) || behind.contains(node))
+                                .map(census::describe),
                         missingRoutes.stream().sorted())
                 .toList();
         if (census.copying()) {

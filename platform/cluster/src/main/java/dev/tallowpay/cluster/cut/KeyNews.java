@@ -53,24 +53,30 @@ public final class KeyNews {
     static boolean enclose(Cluster cluster, Path backup) throws IOException {
         KeyNote note = current(cluster);
         Set<String> retired = new TreeSet<>(note.retired());
-        Conformity.GatewayKeys gateways = new Conformity(cluster).tokenKeysOfGateways();
-        Set<String> accepted = gateways.accepted();
-        if (!accepted.isEmpty()) {
-            note.knownKeys().orElseThrow().broughtIntoUse().stream()
-                    .filter(key -> !accepted.contains(key))
-                    .forEach(retired::add);
+        Conformity conformity = new Conformity(cluster);
+        Conformity.GatewayKeys gateways = conformity.tokenKeysOfGateways();
+        Set<String> used = note.knownKeys().orElseThrow().broughtIntoUse();
+        for (String key : note.held()) {
+            if (gateways.accepted().contains(key)) {
+                retired.remove(key);
+            } else if (used.contains(key)
+                    ? !gateways.accepted().isEmpty()
+                    // The gateways may have yet to get a next key, unless its turn is past.
+                    : conformity.replacedTokenKeys().contains(key)) {
+                retired.add(key);
+            }
         }
         if (gateways.same()) {
             note = note.confirmedNow();
         }
+        KeyNote checked = note.retiring(retired);
         if (KnownBackups.isOwnFolder(cluster)) {
             try {
-                own(cluster).post(note.withoutKeys());
+                own(cluster).post(checked.withoutKeys());
             } catch (IOException fullDisk) {
                 // A restore then goes by the backup's note, as it does if the folder is gone.
             }
         }
-        KeyNote checked = note.retiring(retired);
         NoteBoard.in(backup, cluster.id()).post(checked);
         tellUser(cluster.id(), checked);
         return gateways.fit();
@@ -96,18 +102,19 @@ public final class KeyNews {
         return noteOf(cluster, TokenKeyFiles.of(cluster), Instant.EPOCH.toString(), retired, sources);
     }
 
-    /** A key that the operator has brought back is no longer retired. */
+    /** A key that the operator has brought back into use is no longer retired. */
     private static KeyNote noteOf(
             Cluster cluster, TokenKeyFiles keys, String confirmed, Set<String> retired, List<Source> sources)
             throws IOException {
         Set<String> still = new TreeSet<>(retired);
-        still.removeAll(keys.fingerprints());
+        still.removeAll(keys.broughtIntoUse());
         return new KeyNote(
                 cluster.id(),
                 cluster.dir().toString(),
                 KeyNote.authorOf(cluster),
                 Instant.now().toString(),
                 confirmed,
+                keys.inUse(),
                 keys.fingerprints(),
                 still,
                 keys,

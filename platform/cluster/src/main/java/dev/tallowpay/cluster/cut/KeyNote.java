@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param author tells the folder from its copies, from that of a cloned machine, and from other hosts' folders with the same path
  * @param at when it said so
  * @param confirmed when a backup last found that all running gateways accept exactly the folder's keys
+ * @param inUse the fingerprint of its {@code token.key}; empty if the note does not say
  * @param held the fingerprints of the keys that it accepted
  * @param retired the fingerprints of the keys that it, or a cluster that it was restored from, has given up
  * @param keys left out where no other secrets are kept
@@ -29,6 +30,7 @@ record KeyNote(
         String author,
         String at,
         String confirmed,
+        String inUse,
         Set<String> held,
         Set<String> retired,
         @Nullable TokenKeyFiles keys,
@@ -56,7 +58,7 @@ record KeyNote(
         Set<String> gone = new TreeSet<>(held);
         gone.removeAll(now.fingerprints());
         gone.addAll(retired);
-        return new KeyNote(cluster, folder, author, at, confirmed, now.fingerprints(), gone, now, sources);
+        return new KeyNote(cluster, folder, author, at, confirmed, now.inUse(), now.fingerprints(), gone, now, sources);
     }
 
     /** The folder knows best, if it is still there and has not gone back to a copy from before this note. */
@@ -71,15 +73,15 @@ record KeyNote(
     }
 
     KeyNote confirmedNow() {
-        return new KeyNote(cluster, folder, author, at, at, held, retired, keys, sources);
+        return new KeyNote(cluster, folder, author, at, at, inUse, held, retired, keys, sources);
     }
 
     KeyNote retiring(Set<String> all) {
-        return new KeyNote(cluster, folder, author, at, confirmed, held, all, keys, sources);
+        return new KeyNote(cluster, folder, author, at, confirmed, inUse, held, all, keys, sources);
     }
 
     KeyNote withoutKeys() {
-        return new KeyNote(cluster, folder, author, at, confirmed, held, retired, null, sources);
+        return new KeyNote(cluster, folder, author, at, confirmed, inUse, held, retired, null, sources);
     }
 
     Optional<TokenKeyFiles> knownKeys() {

@@ -34,7 +34,7 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
     record Found(TokenKeyFiles keys, Path place) {}
 
     /** One folder's account of which keys are good, by their fingerprints. */
-    private record Claim(Set<String> held, Set<String> retired, String description) {
+    private record Claim(String inUse, Set<String> held, Set<String> retired, String description) {
         /** The same on every host that knows of these keys. */
         String name() {
             return Sha256.of(new TreeSet<>(held).toString().getBytes(UTF_8)).substring(0, NAME_DIGITS);
@@ -56,9 +56,12 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                 .toList();
         List<KeyNote> notes = newestFirst(backups, cluster);
         Claim claim = choose(claims(backup, contents, notes), choice);
+        TokenKeyFiles saved = contents.cluster().tokenKeys();
         Optional<Found> found = Stream.concat(
                         keysOf(notes.stream().filter(note -> note.held().equals(claim.held()))),
-                        Stream.of(new Found(contents.cluster().tokenKeys(), backup)))
+                        // The key that the folder last used may have been waiting when the backup was taken.
+                        Stream.concat(Stream.of(saved), saved.using(claim.inUse()).stream())
+                                .map(keys -> new Found(keys, backup)))
                 .flatMap(each ->
                         each.keys().without(claim.retired()).map(keys -> new Found(keys, each.place())).stream())
                 .findFirst();
@@ -87,6 +90,9 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                 .toList();
         Claim original = new Claim(
                 own.isEmpty()
+                        ? contents.cluster().tokenKeys().inUse()
+                        : own.getFirst().inUse(),
+                own.isEmpty()
                         ? contents.cluster().tokenKeys().fingerprints()
                         : own.getFirst().held(),
                 retiredBy(own.stream()),
@@ -100,6 +106,7 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
         Stream<Claim> rivals = lastOfEach.values().stream()
                 .filter(note -> !own.contains(note) && note.instant().isAfter(confirmed) && original.isDisputedBy(note))
                 .map(rival -> new Claim(
+                        rival.inUse(),
                         rival.held(),
                         retiredBy(Stream.concat(own.stream(), Stream.of(rival))),
                         "%s, which had other keys at %s"
@@ -128,7 +135,8 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
         }
         Set<String> retired =
                 chosen.stream().flatMap(claim -> claim.retired().stream()).collect(Collectors.toSet());
-        return new Claim(chosen.getFirst().held(), retired, chosen.getFirst().description());
+        Claim first = chosen.getFirst();
+        return new Claim(first.inUse(), first.held(), retired, first.description());
     }
 
     private static Set<String> retiredBy(Stream<KeyNote> notes) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tallowpay.cluster.Privacy;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
@@ -57,7 +58,12 @@ record NoteBoard(Path dir) {
 
     private static Optional<KeyNote> read(Path file) {
         try {
-            return Optional.of(JSON.readValue(Files.readAllBytes(file), KeyNote.class));
+            if (!(JSON.readTree(Files.readAllBytes(file)) instanceof ObjectNode note)) {
+                return Optional.empty();
+            }
+            // An earlier note lacks this, and its word of retired keys still counts.
+            note.putIfAbsent("inUse", note.textNode(""));
+            return Optional.of(JSON.treeToValue(note, KeyNote.class));
         } catch (IOException damaged) {
             return Optional.empty();
         }

@@ -46,6 +46,7 @@ public final class MapFollower {
 
     private volatile int versionInUse;
     private volatile byte[] newest;
+    private volatile Runnable onReturn = () -> {};
 
     public MapFollower(MapFolder folder, Posting own) throws IOException {
         this.folder = folder;
@@ -75,7 +76,11 @@ public final class MapFollower {
 
     /** Whether it started in a running cluster that is yet to call it. */
     public boolean isNewcomer() {
-        return first.arrivals().stream().anyMatch(view::isOwn);
+        return isArrivalIn(first);
+    }
+
+    private boolean isArrivalIn(ClusterMap map) {
+        return map.arrivals().stream().anyMatch(view::isOwn);
     }
 
     /** The addresses in the map that this node cannot dial, for their names do not resolve here. */
@@ -85,6 +90,14 @@ public final class MapFollower {
 
     public int versionInUse() {
         return versionInUse;
+    }
+
+    /**
+     * The listener runs on the loop when a map has this node as an arrival, and the node has missed one that may have
+     * lacked it. It runs before {@link #versionInUse} names that map.
+     */
+    public void onReturn(Runnable listener) {
+        onReturn = listener;
     }
 
     /**
@@ -194,6 +207,9 @@ public final class MapFollower {
                 .ifPresentOrElse(
                         roster -> rpc.loop().execute(() -> {
                             rpc.follow(roster);
+                            if (map.version() > versionInUse + 1 && isArrivalIn(map)) {
+                                onReturn.run();
+                            }
                             versionInUse = map.version();
                             LOG.log(Level.INFO, "using map " + map.version());
                         }),

@@ -435,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refund of an order whose credit was lost gets 503 for ever](ops-refund-of-lost-credit-waits-for-ever.md)
 - [A restore brings back a retired key from a stale `token.key.next`](ops-restore-revives-stale-next-key.md)
 - [A gateway whose plan was taken back comes into service with a retired key](ops-plan-taken-back-keeps-retired-key.md)
+- [A rotation skipped a store group that an unfinished `apply` was adding](ops-rotate-skips-arriving-group.md)
 - [The gRPC guard ran a queued call as another user](clients-grpc-queued-call-runs-as-another.md)
 - [An answered call counted as lost](clients-servlet-answered-call-counts-as-lost.md)
 - [A paused pricing node used a replaced price](core-paused-vm-uses-old-price.md)

@@ -14,5 +14,5 @@
 
 **Not done.** `apply` still compares no keys when it puts a running gateway into service. It relies on the rotation having asked that gateway.
 
-**Left over**, from a second tester, with no wrong answer seen. `rotate token` does not wait for a silent store group that is only arriving. Replicas of a growth that was taken back can keep running on the old map.
+**Left over**, from a second tester, with no wrong answer seen. Replicas of a growth that was taken back can keep running on the old map.
 After a store move to a dead host, `rotate link` is blocked until `replace` has been run, and does not say so.

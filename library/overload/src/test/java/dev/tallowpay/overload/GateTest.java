@@ -31,6 +31,15 @@ class GateTest {
     }
 
     @Test
+    void eightUnansweredCallsAreAStall() {
+        for (int call = 0; call <= 8; call++) {
+            time.runUntil(0.06 * call);
+            enter(1);
+            assertThat(gate.stalled()).isEqualTo(call == 8);
+        }
+    }
+
+    @Test
     void itsOwnPauseIsNoStall() {
         enter(20);
         time.runUntil(1);

@@ -18,6 +18,7 @@ class PacerTest {
     private static final int SECONDS = 20;
     private static final int STEPS_PER_S = 100;
     private static final double LATENCY = 0.01;
+    private static final DoubleUnaryOperator HICCUP = t -> t >= 10 && t < 10.1 ? 10.1 - t : 0;
 
     private final Timeline time = new Timeline();
     private final Pacer pacer = new Pacer(time, 1);
@@ -130,6 +131,71 @@ class PacerTest {
     void aSteadyWaitToBeReadStillTurnsBookedRetriesAway() {
         assertThat(new PacerTest().partOfFullBookReleased(0)).isGreaterThan(0.99);
         assertThat(new PacerTest().partOfFullBookReleased(60_000_000)).isBetween(0.65, 0.75);
+    }
+
+    /** The refusal of one that was held up would be a slow one. */
+    @Test
+    void retriesThatWereHeldUpPassAndFreshOnesMakeTheRoom() {
+        Booked booked = fullBook(HICCUP);
+
+        assertThat(booked.refused(0, 10.1)).isZero();
+        assertThat(booked.refused(10.1, SECONDS)).as("for 600 late calls").isBetween(1, 510);
+        assertThat(booked.refused(11.21, SECONDS)).as("after the window").isZero();
+    }
+
+    /** Expected to fail: see journal/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
+    @Test
+    void aHiccupThatHoldsUpAFullBookStillPassesTheBound() {
+        fullBook(HICCUP);
+
+        assertThat(IntStream.range(0, (SECONDS - 1) * STEPS_PER_S)
+                        .mapToDouble(from -> inSecond(landed, from) / 6000.0)
+                        .max()
+                        .orElseThrow())
+                .as("this known issue seems cured: expect at most 1.2")
+                .isGreaterThan(1.2)
+                .as("it has grown")
+                .isLessThan(1.225);
+    }
+
+    /** Expected to fail: see journal/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
+    @Test
+    void aQueueThatStandsForAWhileStillDisplacesOverASixthOfASecondsRetries() {
+        Booked booked = fullBook(t -> t >= 10 && t < 10.8 ? 0.041 : 0);
+
+        assertThat(booked.refused(10.8, 11.8))
+                .as("this known issue seems cured: expect 140 to 160")
+                .isGreaterThan(160)
+                .as("it has grown")
+                .isLessThan(190);
+    }
+
+    /** The booked retries that were refused, by the step of their slots. */
+    private record Booked(int[] steps) {
+        int refused(double from, double to) {
+            return Arrays.stream(steps, step(from), step(to)).sum();
+        }
+    }
+
+    /** An even 6,000 first attempts a second, and a booked retry with every sixth. All wait to be read. */
+    private Booked fullBook(DoubleUnaryOperator waits) {
+        var booked = new Booked(new int[firsts.length]);
+        for (int i = 0; i < 6000 * SECONDS; i++) {
+            double due = i / 6000.0;
+            double wait = waits.applyAsDouble(due);
+            boolean withRetry = i % 6 == 0;
+            time.after(Math.round((due + wait) * 1e6) / 1e6, () -> {
+                pacer.earn(RetryBudget.MAX_SHARE, (long) (wait * 1e9), inFlight);
+                send(t -> t);
+                if (withRetry && pacer.releasesBooked()) {
+                    send(t -> t);
+                } else if (withRetry) {
+                    booked.steps()[step(due)]++;
+                }
+            });
+        }
+        time.runUntil(SECONDS);
+        return booked;
     }
 
     private double partOfFullBookReleased(long waitedNanos) {

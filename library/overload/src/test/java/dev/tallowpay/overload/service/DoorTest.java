@@ -133,6 +133,21 @@ class DoorTest {
         assertThat(route.leave(null)).isNotNull();
     }
 
+    /** Until its first slow answer, a service that has only slowed looks stalled. */
+    @Test
+    void aRouteTakesNoFewerThan32CallsForAStall() throws UnansweredException {
+        var route = new Route("ledger", clock);
+        var marks = new HashMap<String, String>();
+        for (int i = 0; i < 32; i++) {
+            route.leave(null).mark(marks::put);
+            now += 60 * MILLI;
+        }
+        assertThat(marks).isEmpty();
+
+        route.leave(null).mark(marks::put);
+        assertThat(marks).containsOnlyKeys("Stall-Probe");
+    }
+
     @Test
     void aServiceThatIsAlwaysSlowIsLearnedFromItsBursts() {
         var door = new Door(Position.INNER, clock);

@@ -95,6 +95,16 @@ class EarlyRefusalTest {
     }
 
     @Test
+    void ofABacklogThatOnlyAHiccupHeldUpAllAreRead() {
+        room = 3_000;
+        Call late = Call.checkout("k").set("attempt", "1");
+
+        assertThat(IntStream.range(0, 3_000).mapToObj(i -> send(late.key("k" + i), 140 * MILLI)))
+                .allMatch(List::isEmpty);
+        assertThat(inFlight).hasSize(3_000);
+    }
+
+    @Test
     void aCallerRefusedEarlyIsBookedAndAStrangerIsNot() {
         Outbound forged = send(FORGED, 0).getFirst();
         Outbound early = send(Call.checkout("early"), 0).getFirst();

@@ -241,6 +241,17 @@ class ShoppersWaitTest {
         assertThat(shoppers.finished(10, 35)).isGreaterThan(0.999);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aGatewayThatWakesServesThoseWhoCanWaitWithoutABurst(int pauseS) {
+        Shop shop = shop(1, 2, RATE);
+        Crowd shoppers = shop.crowd(Manner.WAITING, _ -> RATE);
+        shop.pause(10, 10 + pauseS);
+        run(shop, 45);
+
+        assertThat(shoppers.firstTime(10, 35)).isEqualTo(1);
+    }
+
     @Test
     void aGatewayThatStartsAfterAStallKnowsTheRetries() {
         Shop shop = shop(2, 2, RATE);

@@ -42,6 +42,16 @@ class SpreadingTest {
         assertThat(periodsSpread(100, 0.1, true)).isEqualTo(9);
     }
 
+    /** Expected to fail: see journal/gateway-quota-keeps-helpers.md. It passes for as long as the bug shows. */
+    @Test
+    void underAQuotaOfOneCoreTheyAreStillUsedThoughNothingIsShed() {
+        assertThat(periodsSpread(1_000, 1, false))
+                .as("this known issue seems cured: expect 10 to 25")
+                .isGreaterThan(25)
+                .as("it has grown")
+                .isLessThanOrEqualTo(910);
+    }
+
     @Test
     void notWhileTheProcessIsConfinedToOneCore() {
         cores = 1;

@@ -88,16 +88,32 @@ class WakingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"HTTP_2,20,64", "HTTP_1,200,1"})
-    void ofABacklogThoseWhoCanWaitOutAStallAreAllServed(Protocol protocol, int connections, int requestsEach)
-            throws Exception {
-        List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, true, 30_000, 300);
+    @CsvSource({
+        "HTTP_2,1,64,true",
+        "HTTP_2,20,64,false",
+        "HTTP_2,20,64,true",
+        "HTTP_1,200,1,false",
+        "HTTP_1,200,1,true",
+        "HTTP_2,200,1,false",
+        "HTTP_2,200,1,true"
+    })
+    void ofABacklogThoseWhoCanWaitOutAStallAreAllServed(
+            Protocol protocol, int connections, int requestsEach, boolean connectedBefore) throws Exception {
+        List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, connectedBefore, 30_000, 300);
 
-        assertThat(passedOn).hasSize(connections * requestsEach / 2).allMatch(key -> key.startsWith("30000-"));
+        // New connections can be closed unread: see journal/load-woken-gateway-drops-new-connections.md.
+        assertThat(passedOn)
+                .hasSizeGreaterThanOrEqualTo(connectedBefore ? connections * requestsEach / 2 : 0)
+                .allMatch(key -> key.startsWith("30000-"));
         assertThat(answers)
                 .filteredOn(answer -> answer.status() == 201)
                 .extracting(answer -> answer.json().path("order_id").asText())
                 .containsExactlyInAnyOrderElementsOf(passedOn);
+        assertThat(answers)
+                .filteredOn(answer -> answer.status() != 201)
+                .allSatisfy(answer -> assertThat(answer.headers())
+                        .containsEntry("outcome", "refused")
+                        .containsKey("retry-after-ms"));
     }
 
     /** The requests take the deadlines in turn, and have theirs at the start of their keys. */

@@ -61,6 +61,7 @@ final class MoveSimulation implements AutoCloseable {
     private int grantsToBreak;
     private int grants;
     private boolean quiet;
+    private boolean checksCuts = true;
 
     /** @param relays what they do to each command; anything but the identity plants a bug */
     MoveSimulation(long seed, UnaryOperator<StoreRequest> relays) throws IOException {
@@ -71,6 +72,11 @@ final class MoveSimulation implements AutoCloseable {
         for (int shard = 0; shard < SHARDS; shard++) {
             groups.add(new SimulatedGroup(scratch, random, shard, founders));
         }
+    }
+
+    /** The run is the same, but a cut whose books do not balance does not end it. */
+    void leaveCutsUnchecked() {
+        checksCuts = false;
     }
 
     /** Goes on until the next so many grants have each been {@linkplain #breakCopy broken}. */
@@ -267,7 +273,9 @@ final class MoveSimulation implements AutoCloseable {
     private void takeCutFurther() throws IOException {
         cut.add(groups.get(cut.size()).checkpoint());
         if (cut.size() == SHARDS) {
-            checkBooks(cut);
+            if (checksCuts) {
+                checkBooks(cut);
+            }
             cut.clear();
         }
     }

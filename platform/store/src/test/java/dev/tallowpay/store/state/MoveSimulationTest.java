@@ -1,20 +1,19 @@
 package dev.tallowpay.store.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tallowpay.raft.sim.Mutant;
 import dev.tallowpay.store.api.Advance;
 import dev.tallowpay.store.api.ShipmentReceipt;
 import dev.tallowpay.store.api.StoreRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +71,7 @@ class MoveSimulationTest {
 
     /** As if a source took a frozen slice back when its relay was lost, without having heard from the target. */
     @Test
-    void findsASliceThatOpensAgainWithoutAFence() {
+    void findsASliceThatOpensAgainWithoutAFence() throws IOException {
         Map<Integer, Long> attempts = new HashMap<>();
         assertACallerIsWronged(request -> {
             ShipmentReceipt receipt = request.getAdvance().getReceipt();
@@ -90,7 +89,7 @@ class MoveSimulationTest {
 
     /** As if a slice were granted as of the last shipment before it was frozen. */
     @Test
-    void findsAGrantWithoutTheLastChanges() {
+    void findsAGrantWithoutTheLastChanges() throws IOException {
         assertACallerIsWronged(request -> request.getShipment().getGranted().isEmpty()
                 ? request
                 : StoreRequest.newBuilder()
@@ -98,26 +97,21 @@ class MoveSimulationTest {
                         .build());
     }
 
-    /** In a seed, a check of the books may come upon the bug before any caller does. */
-    private static void assertACallerIsWronged(UnaryOperator<StoreRequest> bug) {
-        assertThat(LongStream.rangeClosed(1, 20).anyMatch(seed -> wrongsACaller(seed, bug)))
-                .as("a caller is wronged")
-                .isTrue();
-    }
-
-    private static boolean wrongsACaller(long seed, UnaryOperator<StoreRequest> bug) {
-        try (MoveSimulation simulation = new MoveSimulation(seed, bug)) {
-            simulation.run();
-            return false;
-        } catch (AssertionError e) {
-            if (Stream.of(e.getStackTrace())
-                    .anyMatch(frame -> frame.getMethodName().equals("checkBooks"))) {
-                return false;
+    /** The first seed that fails must do so for a caller, and by the bug alone. */
+    private static void assertACallerIsWronged(UnaryOperator<StoreRequest> bug) throws IOException {
+        for (long seed = 1; seed <= 20; seed++) {
+            try (MoveSimulation simulation = new MoveSimulation(seed, bug)) {
+                // Or the books may come upon the bug before any caller does.
+                simulation.leaveCutsUnchecked();
+                simulation.run();
+            } catch (AssertionError e) {
+                assertThat(e).hasStackTraceContaining(MoveCallers.class.getName());
+                try (MoveSimulation sound = new MoveSimulation(seed, UnaryOperator.identity())) {
+                    sound.run();
+                }
+                return;
             }
-            assertThat(e).hasStackTraceContaining(MoveCallers.class.getName());
-            return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        fail("no caller was wronged");
     }
 }

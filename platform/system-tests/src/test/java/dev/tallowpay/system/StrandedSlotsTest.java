@@ -64,7 +64,12 @@ class StrandedSlotsTest extends CommandTest {
 
             putBack(control, growAfterCopying(control, 2, 0));
             assertThatThrownBy(control::up).hasMessageContaining("Store group 1 has lost history");
-            tallowpay("accept-loss", "--dir", control.dir(), 1).ok();
+            Shell.Result accepted = tallowpay("accept-loss", "--dir", control.dir(), 1);
+            // It waits ten seconds for a move, and asks to be repeated after a longer one.
+            for (int again = 0; again < 3 && accepted.err().contains("or ended a move"); again++) {
+                accepted = tallowpay("accept-loss", "--dir", control.dir(), 1);
+            }
+            accepted.ok();
 
             checkOut(cluster, "first", true);
             checkOut(cluster, "second", false);

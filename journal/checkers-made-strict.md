@@ -17,7 +17,7 @@
 The last was never stricter than this. No system can prove its recovery in `flapping-link`, whose six faults leave no 10 s between them, so it is void at best.
 Moving its second three by 5 s would let it pass. An independent check called that weaker, and it was taken back.
 
-That check also found the row of `waiting.py` weaker than the first, which required 99% of all deadlines over 11 s to be served. Those that do not cover the queue are refused by design.
+That check also found the row of `waiting.py` weaker than the first, which required 99% of all deadlines over 11 s to be served. That rule is now [a script that is expected to fail](load-long-deadlines-refused.md).
 
 **Tests.** Three cases of `TimedRunTest` failed before the change: a node that came and went, a proof that is put off, and a slow close in a void run.
 

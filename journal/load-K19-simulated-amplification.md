@@ -39,3 +39,6 @@ test of their own:** 1.32x at capacity, and 1.201x on `thousand`.
 control only left out each case's last fault, and failed: that is how the last two were found. So one fault can be enough, and no case that needs three is kept.
 
 The second attempt at holds in light traffic was [undone as well](edge-light-bursts-are-held.md).
+
+**A hiccup with a full book**, found by [porting an old test](tests-made-strict.md). If 600 first attempts and 100 booked retries wait unread for up to 100 ms, the pacer passes them all and then refuses only 436 retries. The worst window is over 1.2.
+`PacerTest.aHiccupThatHoldsUpAFullBookStillPassesTheBound` is expected to fail. No fix was tried.

@@ -9,7 +9,7 @@ long deadlines were served.
 
 **Still open.** No fix was tried with this test.
 
-**Test.** [The script](../harness/finds/load-K28-callers-who-obey-are-refused/run) runs those rounds of the audit, and reads the two findings. It needs Python's
+**Test.** [The script](../harness/finds/load-K28-callers-who-obey-are-refused/run) runs the first of those, and the long deadlines have [their own](load-long-deadlines-refused.md). It needs Python's
 `h2`.
 
 **Runs.** **No run has reached a verdict, so this script has not shown the bug.** One lacked `h2`. In two, the audit could not start its cluster: it moves the

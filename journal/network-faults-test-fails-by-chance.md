@@ -11,4 +11,4 @@
 | The p99 of refusals was 113 to 127 ms. The first run above had this too. | 3 | Not fixed. Not seen on four cores. |
 
 **Tried and undone.** The checker was made to leave out a checkout that had no answer as the first fault began, and was at most 250 ms old. Each scenario then passed three of three drills on four cores.
-A second reader found that less strict than the promise, which counts every checkout before the first fault. The test is as it was.
+A second reader found that less strict than the promise, which counts every checkout before the first fault. The limits are as they were, and the second scenario is now [a script](load-faults-on-callers-link-fail-by-chance.md).

@@ -11,3 +11,5 @@
 **Tests.** `StrandedSlotsTest.aSourceThatWentBackWithItMakesItsMoveAgain`, and [the script](../harness/finds/ops-put-back-mid-growth-strands-slots/run).
 
 **Cost.** `accept-loss` waits ten seconds for moves, and must be repeated after a longer one.
+
+**A second reader** took the fix out, and the test failed in both runs: `accept-loss` could not book its entry.

@@ -9,3 +9,5 @@
 **Still open; nothing was built.** So the pacer cannot release more within the bound, unless a gateway that has caught up delays first attempts. The books could instead be filled for the lower spare, but only if the wait began before the slots were given.
 
 **Test.** `PacerTest.aSteadyWaitToBeReadStillTurnsBookedRetriesAway` is expected to fail.
+
+So is its case of a queue that stands for 0.8 s. After a wait of 41 ms, 182 of the next second's 1,000 booked retries are refused. The guard that the pacer replaced refused 140 to 160, since it let 15 ms pass for jitter, and not 5.

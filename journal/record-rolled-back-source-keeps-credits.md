@@ -13,6 +13,7 @@ so replicas of 0.4.0 in the same group store the same.
 Two other ways were rejected on paper. Learning from parcels would make replicas of two releases differ. Letting a move raise the watermark would stop a group that has lost nothing, and leave the same race after `accept-loss`.
 
 **Tests.** `RolledBackSourceTest`, and [the script](../harness/finds/record-rolled-back-source-keeps-credits/run). The added comparisons changed the schedules of `MoveSimulationTest`, where a check of the books then found a planted bug
-before any caller did. It now passes over seeds that end in that check, and the first of the same 20 that fails otherwise must wrong a caller. A first version passed over any failure, which a second reader found weaker.
+before any caller did. Two versions that passed over such seeds were weaker. They were seeds 1, 9 and 13 of the grant without its last changes, and the real code passes all 20.
+Now no failure is passed over: with a planted bug, cuts in mid-run go unchecked, the first seed that fails must wrong a caller, and the real code must pass that seed.
 
 **Cost.** One more empty parcel between two groups after some elections.

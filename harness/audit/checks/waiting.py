@@ -1,7 +1,7 @@
 """Callers who can wait are served after a stall, and those who come when told are let in."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from audit.checks.deadlines import blocks
@@ -49,14 +49,16 @@ def _covers_queue(history: History, attempt: Attempt) -> bool:
     return attempt.deadline_s > WAITS_OVER_S + _queue_s(history, attempt.sent)
 
 
-def served_after_waiting(history: History) -> Finding:
+def served_after_waiting(
+    history: History, counts: Callable[[History, Attempt], bool] = _covers_queue
+) -> Finding:
     finding = Finding("a long deadline outlasts a stall", "shares and waits")
     shares = []
     for fault in (fault for fault in history.faults if _alone(history, fault)):
         waiters = [
             (call, attempt)
             for call, attempt in _stalled(history, fault)
-            if not call.abandoned and _covers_queue(history, attempt)
+            if not call.abandoned and counts(history, attempt)
         ]
         if len(waiters) >= LEAST_CASES:
             unserved = [call for call, attempt in waiters if not attempt.definite]

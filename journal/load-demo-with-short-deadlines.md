@@ -4,4 +4,4 @@
 
 **Test.** [The script](../harness/finds/load-demo-with-short-deadlines/run) runs it with 2 s, and requires the five promises as the demo does.
 
-**Runs.** One, on four cores that were shared with much other load. `recovery` broke, but half the checkouts were refused before the fault, so that says little. It stays open until it has held on a quiet machine.
+**Runs.** Two, on four cores that were shared with much other load. `recovery` broke in both and `refusal_final` in one. But 51 and 14% of the checkouts were refused before the fault, so that says little. It stays open until it has held on a quiet machine.

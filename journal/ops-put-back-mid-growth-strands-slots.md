@@ -13,3 +13,5 @@
 **Cost.** `accept-loss` waits ten seconds for moves, and must be repeated after a longer one.
 
 **A second reader** took the fix out, and the test failed in both runs: `accept-loss` could not book its entry.
+
+With the fix, it failed once on starved cores, where the move took over ten seconds. It now repeats `accept-loss` up to three times when that asks for it because of a move.

@@ -18,7 +18,6 @@ class PacerTest {
     private static final int SECONDS = 20;
     private static final int STEPS_PER_S = 100;
     private static final double LATENCY = 0.01;
-    private static final DoubleUnaryOperator HICCUP = t -> t >= 10 && t < 10.1 ? 10.1 - t : 0;
 
     private final Timeline time = new Timeline();
     private final Pacer pacer = new Pacer(time, 1);
@@ -136,7 +135,7 @@ class PacerTest {
     /** The refusal of one that was held up would be a slow one. */
     @Test
     void retriesThatWereHeldUpPassAndFreshOnesMakeTheRoom() {
-        Booked booked = fullBook(HICCUP);
+        Booked booked = fullBook(PacerTest::waitInHiccup);
 
         assertThat(booked.refused(0, 10.1)).isZero();
         assertThat(booked.refused(10.1, SECONDS)).as("for 600 late calls").isBetween(1, 510);
@@ -146,7 +145,7 @@ class PacerTest {
     /** Expected to fail: see journal/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
     @Test
     void aHiccupThatHoldsUpAFullBookStillPassesTheBound() {
-        fullBook(HICCUP);
+        fullBook(PacerTest::waitInHiccup);
 
         assertThat(IntStream.range(0, (SECONDS - 1) * STEPS_PER_S)
                         .mapToDouble(from -> inSecond(landed, from) / 6000.0)
@@ -168,6 +167,10 @@ class PacerTest {
                 .isGreaterThan(160)
                 .as("it has grown")
                 .isLessThan(190);
+    }
+
+    private static double waitInHiccup(double due) {
+        return due >= 10 && due < 10.1 ? 10.1 - due : 0;
     }
 
     /** The booked retries that were refused, by the step of their slots. */

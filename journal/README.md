@@ -450,3 +450,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A host with an old map voted again](seats-old-map-votes-again.md)
 - [What became of the leads](leads.md)
 - [After `accept-loss`, a growth's source swallowed confirmed credits](ops-accepted-source-swallows-credits.md)
+- [Under a quota of one core, a gateway keeps its helpers](gateway-quota-keeps-helpers.md)
+- [A woken gateway closes new connections, however long their callers can wait](load-woken-gateway-drops-new-connections.md)
+- [Long deadlines are refused in a third stall](load-long-deadlines-refused.md)
+- [The demo with deadlines of 2 s](load-demo-with-short-deadlines.md)
+- [A drill with faults on the callers' link fails by chance](load-faults-on-callers-link-fail-by-chance.md)
+- [A replica whose plan was taken back keeps running](ops-plan-taken-back-leaves-replicas.md)
+- [`rotate link` waits for a replica that is moving to a dead host](ops-rotate-link-after-move-to-dead-host.md)

@@ -14,5 +14,4 @@
 
 **Not done.** `apply` still compares no keys when it puts a running gateway into service. It relies on the rotation having asked that gateway.
 
-**Left over**, from a second tester, with no wrong answer seen. Replicas of a growth that was taken back can keep running on the old map.
-After a store move to a dead host, `rotate link` is blocked until `replace` has been run, and does not say so.
+**Left over**, from a second tester: [a silent store group that is only arriving](ops-rotate-skips-arriving-group.md), [replicas of a growth that was taken back](ops-plan-taken-back-leaves-replicas.md), and [`rotate link` after a move to a dead host](ops-rotate-link-after-move-to-dead-host.md).

@@ -15,8 +15,8 @@ The term alone would not do: the survivors count on from their own, and can reac
 
 A node that had started again could then borrow the old prices from one that had yet to notice. So a lender must stand at the borrower's position and mark, or have been confirmed by the shard since the borrower began its copy.
 
-**Tests:** `LostPricesTest`, one case for each half.
+**Tests:** `LostPricesTest`, one case for each half. Since the watermarks, the shard reports the loss and takes no change, so the script could no longer be set up. It now runs `accept-loss`, as the runbook says, while the change waits.
 
 **Cost:** 9 bytes for each kept change, in a field that 0.4.0 ignores. A poll from behind the end reads one more entry. A lender may poll once before it lends.
 
-**Left:** A change that 0.4.0 stored has no mark, and is taken on trust. A lost price that a node had read ahead of its feed stays in its copy until that product changes; it was acknowledged, and is not a replaced one.
+**Left:** A change that 0.4.0 stored has no mark, and is taken on trust. A lost price that a node had read ahead of its feed was [fixed later](lost-price-read-ahead.md).

@@ -18,4 +18,6 @@ The script counted only a stop that `up` named as lost history. It now fails on 
 
 **Cost.** One election and about a second for each `accept-loss`. Terms then have 13 digits, which is five more bytes wherever one is sent. Nothing new is stored.
 
+**Later.** The clock now counts in [microseconds](core-third-loss-revives-accepted-loss.md).
+
 **Limits.** A leader of 0.4.0 makes no leap. Its command fails once against a new leader, and works when repeated; that is from the code. If a lost history had an acceptance that no witness within reach knows of, and the clock has since gone back past it, a late caller can still stop the group.

@@ -5,6 +5,7 @@ import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Two old disks forget their elections with their writes. The group would hold the same terms again, and a leader that
@@ -55,7 +56,8 @@ final class ForgottenTerms {
     /**
      * For a leader that is to accept a loss. The lost history may have reached later terms than anybody here knows, and a
      * caller that remembers one would report the loss again. So the acceptance is written far beyond them, and no earlier
-     * than the clock's milliseconds, since an acceptance may be among what is lost. A wrong clock costs at most a needless stop.
+     * than the clock's microseconds, since an acceptance may be among what is lost. In that unit a leap is about a second,
+     * so repeated ones do not outrun the clock. A wrong clock costs at most a needless stop.
      *
      * @return whether this replica has given up its term for that, so that the next leader must be asked
      */
@@ -64,7 +66,7 @@ final class ForgottenTerms {
         if (raft.term() >= beyond) {
             return false;
         }
-        enter(self, Math.max(beyond, System.currentTimeMillis()));
+        enter(self, Math.max(beyond, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis())));
         return true;
     }
 

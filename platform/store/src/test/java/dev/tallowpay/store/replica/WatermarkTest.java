@@ -175,6 +175,30 @@ class WatermarkTest {
     }
 
     @Test
+    void aCallerThatMissedTheLossOfTwoAcceptancesStopsNothing() throws IOException, InterruptedException {
+        write("lost");
+        Landmark early = landmark();
+        Landmark missed = early;
+        for (int loss = 0; loss < 2; loss++) {
+            putBackWholeHosts("old");
+            handBack(missed);
+            assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+            shard.ask(ProbationTest.ACCEPT_LOSS);
+            missed = landmark();
+        }
+        // The leap goes by the real clock, and no operator is quicker than this.
+        Thread.sleep(1_100);
+        putBackWholeHosts("old");
+        handBack(early);
+        assertThat(write("lost")).isEqualTo(Decision.State.HISTORY_LOST);
+        shard.ask(ProbationTest.ACCEPT_LOSS);
+
+        handBack(missed);
+
+        assertThat(write("accepted")).isEqualTo(Decision.State.APPLIED);
+    }
+
+    @Test
     void anAcceptedLossWouldOutlastAPowerCut() throws IOException {
         write("lost");
         restartAll(replica -> putBack(replica, "old"));

@@ -260,7 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two sides of a cut each made their own map](record-K3-two-maps-one-version.md)
 - [Every new map dropped the room that a gateway had promised](record-K31-new-map-drops-room.md)
 - [A folder copied before its first start founded every shard again](record-K4-copied-folder-founds-again.md)
-- [Open: every host set up again from the first hand-out founds the cluster again](record-K4-early-copies-on-every-host.md)
+- [Every host set up again from the first hand-out founded the cluster again](record-K4-early-copies-on-every-host.md)
 - [Two hosts with different token keys both ran under `run`](record-K4-two-token-keys-run.md)
 - [A restore brought a retired token key back](record-K5-restore-revives-retired-key.md)
 - [A backup from a host that had missed a rotation held only the retired key](runbook-backup-on-spare-host-has-retired-key.md)
@@ -457,3 +457,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A drill with faults on the callers' link fails by chance](load-faults-on-callers-link-fail-by-chance.md)
 - [A replica whose plan was taken back keeps running](ops-plan-taken-back-leaves-replicas.md)
 - [`rotate link` waits for a replica that is moving to a dead host](ops-rotate-link-after-move-to-dead-host.md)
+- [A second `accept-loss` put the term ahead of the clock](core-third-loss-revives-accepted-loss.md)
+- [Hosts that are restored with different token keys all serve](ops-restored-hosts-take-two-keys.md)
+- [An upgrade from 0.3.0 refuses a replica that was rebuilt](ops-upgrade-refuses-rebuilt-replica.md)

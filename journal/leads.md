@@ -13,7 +13,7 @@ A review of 0.4.0 ended with fifteen leads, none of them reproduced, and a list 
 | L3 | A stale host that repeats `init` could outrank the cluster's map. | [Fixed](record-K3-two-maps-one-version.md). The case is in `AgreementTest`, in one process. |
 | | `apply` does not notice a node that cannot resolve a new host. | [Fixed](ops-apply-misses-nodes-on-old-map.md). |
 | L4 | A `kill -9`, or the leadership's return to its preferred replica, may also spoil a backup. | [Fixed](backup-election-poisons-backup.md), by the code: `restore` drops the opening of any election. Neither trigger has a test of its own. |
-| L5 | `Kinship.nothingInCommon` may refuse a replica that 0.3.0 rebuilt from a snapshot, and that was killed just after an election. | **Not tried.** The rule is unchanged. By the code the replica would refuse to start, and keep its data. |
+| L5 | `Kinship.nothingInCommon` may refuse a replica that 0.3.0 rebuilt from a snapshot, and that was killed just after an election. | It does: [**open**](ops-upgrade-refuses-rebuilt-replica.md) ([test](../harness/finds/ops-upgrade-refuses-rebuilt-replica/run)). The other two serve, and nothing is lost. |
 | | A missing `lineage` after the log was cut is refused as another history. | [Fixed](core-missing-lineage-refused.md). |
 | L6 | Nothing compares the replicas' contents. | Still so, and [no bug by itself](replicas-are-not-compared.md). Replicas have since been seen to differ, [once](store-rebuilt-replica-forgets-padded-keys.md) and [again](store-quoted-key-differs-by-replica.md), each time only after a change of leader. Those two causes are fixed. |
 | L7 | HAProxy's `REFUSED_STREAM` makes JDK 25 resend unseen. | [Fixed](clients-haproxy-hidden-resend.md). |
@@ -47,10 +47,10 @@ A review of 0.4.0 ended with fifteen leads, none of them reproduced, and a list 
 
 | Case | State |
 |---|---|
-| Growth under cuts, or with TLS | [The audit of 0.4.0](audit-0.4.0.md) had one such run after all: three machines with TLS, from 2 groups to 5, through a partition. **Not tried** on today's code. |
-| Power loss during a backup, restore or upgrade | **Not tried.** [Killing `restore` at each step](seats-commands-killed-at-each-step.md) held, but that loses no unsynced write. |
+| Growth under cuts, or with TLS | [The audit of 0.4.0](audit-0.4.0.md) had one such run after all: three machines with TLS, from 2 groups to 5, through a partition. On today's code it [held](#runs). |
+| Power loss during a backup, restore or upgrade | [Held](#runs), on ext4. |
 | Keys that 0.3.0 stored with spaces | They could pay twice: [fixed](ops-padded-key-pays-twice.md). One case is [**open**](store-quoted-key-answers-for-bare-key.md), in `OldSpellingsTest`. |
-| The refusal of a later format | **Not tried.** `Format.check` has the rule. |
+| The refusal of a later format | `RecoveryTest` shows that a state of format 4 is not opened. **Not tried** on a whole node. |
 | Clocks that go back | Wall clocks were stepped back under [0.3.0](results-0.3.0.md), with no harm. Clocks that stand still gave wrong answers: [fixed](paused-vm-charges-old-price.md), but **open** for quotes ([test](../harness/finds/record-paused-host-quotes-old-price/run)). |
 | IPv6 hosts | One could not link with an IPv4 host: [fixed](ops-ipv6-host-cannot-link.md). Only `::1` was used. |
 | `sudo apply` under the systemd unit | It stopped every later start: [fixed](ops-root-apply-stops-every-start.md). That was run as root beside another user, and **not** under systemd. |
@@ -61,6 +61,21 @@ A review of 0.4.0 ended with fifteen leads, none of them reproduced, and a list 
 
 | Lead | State |
 |---|---|
-| Data of format 2 that holds refunds is refunded further. | **Not tried.** |
-| Hosts are restored with different `--token-keys`. | **Not tried.** |
-| A second `accept-loss` puts the term ahead of the clock. | **Not tried.** |
+| Data of format 2 that holds refunds is refunded further. | [Held](#runs). |
+| Hosts are restored with different `--token-keys`. | They can all serve, with two keys: [**open**](ops-restored-hosts-take-two-keys.md) ([test](../harness/finds/ops-restored-hosts-take-two-keys/run)). |
+| A second `accept-loss` puts the term ahead of the clock. | It did, and a caller who missed a third stopped the group again: [fixed](core-third-loss-revives-accepted-loss.md). |
+
+## Runs
+
+Each was made once, on real processes of commit 39c6cc06, on a busy machine. Their scripts were not kept, so no test repeats them.
+
+| What was run | Result |
+|---|---|
+| Commit a019218 took 100 orders in two groups, refunded some in part, in full or by too much, and was killed. Today's code replayed those refunds, and made more, three at once for what was left. | All 485 refunds and 520 replays had the right status. Every balance was right, and the books balanced. |
+| The same with 300 orders through 0.3.0, a019218 and 0.4.0 in turn, each stopped in good order, and then a growth to three groups. | The same, for 1,680 refunds and 2,460 replays. |
+| The backup's disk lost power during or just after `backup`, 16 times. | Each time the folder restored to the old backup or the new, and to the new one if the command had exited 0. |
+| The folder's disk lost power during or just after `restore`, 20 times. | In 18, `up` refused the folder, and a second `restore` mended it. All 20 ended with every key. |
+| The folder's disk lost power during or just after the first `up` on data of 0.4.0, 11 times. | The next `up` served every key. |
+| Three hosts with TLS grew from one group to three under light load, while one host at a time was cut off for 2 to 4 s, 24 times. | `apply` ended with 0. All 2,535 acknowledged checkouts were there, every balance was right, and the books balanced. |
+
+A power cut was a shutdown of an ext4 loop disk, mounted with `noauto_da_alloc`, after so many files had come or gone. Those clusters had one group, one host and under 100 keys.

@@ -26,3 +26,5 @@ A wrong guess: a new case of `PacerTest` expected walk-ins to get the whole spar
 
 Two tests became weaker when [the advance](edge-advances-add-up.md) and [the holds in light traffic](edge-light-hold-refuses-a-third.md) were undone, as a second check found. Two expected failures of `LightTrafficTest` would
 also pass if nothing were served. `AmplificationTest` lost its new case of 64 gateways, of which only the held link is in `OpenAmplificationTest`.
+
+A second reader found that `BalancerRulesTest` had lost its check that a wait which nginx counts ahead was really waited. A connect timeout of 50 ms in the later rounds passed without it, and fails the case of three machines with it.

@@ -67,7 +67,7 @@ A review of 0.4.0 ended with fifteen leads, none of them reproduced, and a list 
 
 ## Runs
 
-Each was made once, on real processes of commit 39c6cc06, on a busy machine. Their scripts were not kept, so no test repeats them.
+Each was made once, on real processes of commit 39c6cc06, on a busy machine. The first was repeated after commit 45a64df1 had changed refunds, and held again. Their scripts were not kept, so no test repeats them.
 
 | What was run | Result |
 |---|---|

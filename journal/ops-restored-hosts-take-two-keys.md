@@ -3,7 +3,7 @@
 **Found by** trying a lead from the code on real processes.
 
 **How it showed.** A trial restore had rotated and retired the token key, so `restore` asked whose keys to use. Two hosts were given the original's, and the third the trial's, though the manual says to give all the same.
-All three were started at once. `up` exited 1 on each and named the clash, but the nodes ran on. The third gateway gave 401 to valid tokens, and took the trial's. It showed in both runs.
+All three were started at once. `up` exited 1 on each and named the clash, but the nodes ran on. The third gateway gave 401 to valid tokens, and took the trial's. It showed in all three runs.
 
 | Other ways to get it wrong, once each | Result |
 |---|---|

@@ -157,7 +157,9 @@ record Folder(Path dir) {
 
     /** A folder of release 0.3.0 or earlier has only the users' file. */
     Topology settings() {
-        return Topology.load((Files.exists(appliedTopology()) ? appliedTopology() : topologyFile()).toString());
+        return Files.exists(appliedTopology())
+                ? Topology.loadRecorded(appliedTopology())
+                : Topology.load(topologyFile().toString());
     }
 
     TopologyEdit topologyEdit() {
@@ -193,7 +195,7 @@ record Folder(Path dir) {
 
     private boolean topologyFileMeans(Topology topology) {
         try {
-            return Topology.load(topologyFile().toString()).equals(topology);
+            return Topology.loadRecorded(topologyFile()).equals(topology);
         } catch (InputException missingOrMalformed) {
             return false;
         }

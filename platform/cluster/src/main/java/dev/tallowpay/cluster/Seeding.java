@@ -189,6 +189,6 @@ public final class Seeding implements AutoCloseable {
         Path file = folder.run("backup-topology.yaml");
         folder.write(file, blueprint.topology());
         Files.deleteIfExists(folder.linkSecret());
-        return Cluster.init(folder.dir(), blueprint.withCertificateAtHand(folder, Topology.load(file.toString())));
+        return Cluster.init(folder.dir(), blueprint.withCertificateAtHand(folder, Topology.loadRecorded(file)));
     }
 }

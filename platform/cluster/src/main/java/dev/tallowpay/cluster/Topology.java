@@ -3,6 +3,7 @@ package dev.tallowpay.cluster;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -39,6 +40,11 @@ public record Topology(
     /** Reads a shipped topology by its name, or else a file. */
     public static Topology load(String nameOrFile) {
         return TopologyReader.load(nameOrFile, Runtime.getRuntime().availableProcessors());
+    }
+
+    /** Reads what a command has recorded. It may have two store hosts, which 'replace' can leave and no user may choose. */
+    static Topology loadRecorded(Path file) {
+        return TopologyReader.loadRecorded(file, Runtime.getRuntime().availableProcessors());
     }
 
     public TierPlan tier(Tier tier) {

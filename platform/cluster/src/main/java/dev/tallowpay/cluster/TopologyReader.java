@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,7 +45,8 @@ final class TopologyReader {
         if (Topology.SHIPPED.contains(nameOrFile)) {
             String file = nameOrFile + ".yaml";
             try (InputStream in = TopologyReader.class.getResourceAsStream("/topologies/" + file)) {
-                return read(Yaml.read(file, Objects.requireNonNull(in)), Path.of(file), cores);
+                return read(
+                        Yaml.read(file, Objects.requireNonNull(in)), Path.of(file), cores, TopologyReader::chosenHosts);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -54,10 +56,14 @@ final class TopologyReader {
             throw new InputException("topology '" + nameOrFile + "' is neither a file nor one of "
                     + String.join(", ", Topology.SHIPPED));
         }
-        return read(Yaml.read(file), file, cores);
+        return read(Yaml.read(file), file, cores, TopologyReader::chosenHosts);
     }
 
-    private static Topology read(YamlValue document, Path file, int cores) {
+    static Topology loadRecorded(Path file, int cores) {
+        return read(Yaml.read(file), file, cores, TopologyReader::hosts);
+    }
+
+    private static Topology read(YamlValue document, Path file, int cores, Function<YamlValue, List<Host>> readHosts) {
         YamlMap root = document.asMap(
                 "name",
                 "opening_credit",
@@ -70,7 +76,7 @@ final class TopologyReader {
                 "tls",
                 "public_admin",
                 "gateway_certificate");
-        List<Host> hosts = root.optional("hosts").map(TopologyReader::hosts).orElse(List.of(Host.LOCAL));
+        List<Host> hosts = root.optional("hosts").map(readHosts).orElse(List.of(Host.LOCAL));
         boolean loopback = hosts.stream().allMatch(Host::isLoopback);
         Map<Tier, TierPlan> tiers = new EnumMap<>(Tier.class);
         for (Tier tier : Tier.values()) {
@@ -201,11 +207,16 @@ final class TopologyReader {
         if (hosts.stream().map(Host::isLoopback).distinct().count() > 1) {
             throw value.error("other machines cannot reach a loopback address; use loopback for all hosts or for none");
         }
+        return List.copyOf(hosts);
+    }
+
+    private static List<Host> chosenHosts(YamlValue value) {
+        List<Host> hosts = hosts(value);
         if (hosts.stream().filter(host -> host.tiers().contains(Tier.STORE)).count() == 2) {
             throw value.error(
                     "two hosts take the store tier, so one would hold a group's majority; use one, or three or more");
         }
-        return List.copyOf(hosts);
+        return hosts;
     }
 
     private static Host host(String name, YamlValue value) {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.map.ClusterMap;
+import dev.tallowpay.node.map.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -68,6 +72,41 @@ class BlueprintTest {
         assertThatThrownBy(() -> Seeding.begin(dir.resolve("new"), secure, "2", Optional.empty()))
                 .hasMessageContaining("half restored");
         Seeding.begin(dir.resolve("new"), plain, "3", Optional.empty()).close();
+    }
+
+    @Test
+    void aClusterThatReplaceHasLeftOnTwoStoreHostsIsRestored() throws IOException {
+        Cluster prod = onTwoStoreHosts();
+        try (Seeding seeding = Seeding.begin(dir.resolve("new"), Blueprint.of(prod), "1", Optional.empty())) {
+            assertThat(seeding.stores()).hasSize(3);
+        }
+
+        Cluster restored = Cluster.open(dir.resolve("new"));
+        assertThat(restored.topologyEdited()).isFalse();
+        assertThat(Cluster.wantedTopology(restored.dir())).isEqualTo(prod.topology());
+    }
+
+    @Test
+    void itsOwnFolderStillOpensAfterAColdStart() throws IOException {
+        Cluster prod = onTwoStoreHosts();
+
+        Cluster again = Cluster.init(prod.dir(), Cluster.wantedTopology(prod.dir()));
+
+        assertThat(again.slots()).isEqualTo(prod.slots());
+        assertThat(again.topologyEdited()).isFalse();
+    }
+
+    private Cluster onTwoStoreHosts() throws IOException {
+        Cluster cluster = init("prod", "hosts: {a: 127.0.0.2}");
+        ClusterMap map = cluster.map();
+        Machine b = new Host("b", "127.0.0.3", Host.LOCAL.tiers()).asMachine();
+        try (FreePorts ports = new FreePorts(cluster.topology())) {
+            ClusterMap moved =
+                    Planner.reseat(map, Map.of(cluster.slot("store-1").posting(), b), ports.beside(map));
+            new Folder(cluster.dir())
+                    .keep(map.with(List.of(map.machines().getFirst(), b), moved.postings(), map.slots()));
+        }
+        return Cluster.open(cluster.dir());
     }
 
     private Cluster init(String name, String setting) throws IOException {

@@ -66,6 +66,12 @@ final class Survivors {
         }
         for (Posting node : others) {
             if (members.stream().anyMatch(member -> member.hasSeatOf(node) && isForgotten(member))) {
+                if (awaitsSuccession()) {
+                    throw new InputException(
+                            ("store group %d counts on earlier holders of both %s and %s, and can do without one only."
+                                            + " Put its newest data back, or restore a backup")
+                                    .formatted(lost.group(), lost.name(), node.name()));
+                }
                 throw new InputException(
                         "%1$s has been declared lost, and its group still counts on it; finish that with 'replace %1$s' first"
                                 .formatted(node.name()));

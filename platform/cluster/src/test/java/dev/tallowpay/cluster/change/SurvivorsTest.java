@@ -54,6 +54,19 @@ class SurvivorsTest {
     }
 
     @Test
+    void twoSeatsWhoseMembersAreForgottenDoNotReferToEachOther() {
+        running(0, 0, 0, FOUNDERS);
+        Posting first = running(1, 2, 0, FOUNDERS);
+        Posting second = running(2, 3, 0, FOUNDERS);
+
+        for (Posting seat : List.of(first, second)) {
+            assertThatThrownBy(new Survivors(census, seat)::obstacle)
+                    .hasMessageContaining("restore a backup")
+                    .hasMessageNotContaining("finish that");
+        }
+    }
+
+    @Test
     void aReplacementThatEndedEarlyIsNamedAndGoesOn() {
         running(0, 0, 0, FOUNDERS);
         Posting heir = running(1, 2, 0, FOUNDERS);

@@ -460,3 +460,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second `accept-loss` put the term ahead of the clock](core-third-loss-revives-accepted-loss.md)
 - [Hosts that are restored with different token keys all serve](ops-restored-hosts-take-two-keys.md)
 - [An upgrade from 0.3.0 refuses a replica that was rebuilt](ops-upgrade-refuses-rebuilt-replica.md)
+- [`restore` refused the topology that `backup` had written](ops-restore-refuses-own-topology.md)
+- [No way on from a survivor that missed two changes of seat](runbook-one-of-three-after-two-replaces.md)

@@ -27,13 +27,17 @@ final class Attempts<T> {
     Attempts(Gateways gateways, Request<T> request, long startedAt) {
         this.gateways = gateways;
         this.request = request;
+        Home.Start start = gateways.home.start(request, startedAt);
         this.intention = new Intention(
                 request.write(),
                 gateways.size(),
-                gateways.home(startedAt),
+                start.gateway(),
                 startedAt,
                 gateways.settings.budget().toNanos(),
                 gateways.settings.patience().toNanos());
+        if (start.repeat()) {
+            intention.repeats();
+        }
     }
 
     CompletableFuture<Result<T>> start() {
@@ -141,6 +145,9 @@ final class Attempts<T> {
                 response.status(),
                 headers.firstValue("Outcome").orElse(null));
         Problem unreadable = new Problem(response.status(), "unreadable_answer", "not the API's JSON", null);
+        if (outcome.settled()) {
+            gateways.home.served(intention.gateway(), System.nanoTime());
+        }
         if (outcome == Outcome.APPLIED) {
             Optional<T> value = Json.read(response.body(), request.answer());
             result.complete(value.map(Result::applied).orElseGet(() -> Result.failed(Outcome.UNKNOWN, unreadable)));
@@ -169,13 +176,12 @@ final class Attempts<T> {
                     intention.refusedUnread(survey.getNow(Survey.NONE), hintMillis, now, gateways.random.get()),
                     problem);
         } else {
-            next(
-                    intention.answered(
-                            outcome,
-                            hintMillis,
-                            headers.firstValue("Retry-Ticket").orElse(null),
-                            now),
-                    problem);
+            boolean again = intention.answered(
+                    outcome, hintMillis, headers.firstValue("Retry-Ticket").orElse(null), now);
+            if (!again) {
+                gateways.home.failed(intention.gateway(), request, problem.code());
+            }
+            next(again, problem);
         }
     }
 
@@ -228,7 +234,7 @@ final class Attempts<T> {
     }
 
     private void moveOn(int failed, boolean again, Problem problem) {
-        gateways.moved(failed, intention.gateway());
+        gateways.home.moved(failed, intention.gateway());
         next(again, problem);
     }
 

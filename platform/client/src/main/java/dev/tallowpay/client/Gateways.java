@@ -18,6 +18,7 @@ import javax.net.ssl.SSLContext;
 final class Gateways {
     final ClientSettings settings;
     final Connections connections;
+    final Home home;
     final Supplier<RandomGenerator> random;
 
     /** Its threads are daemons that end when idle, so a client needs no closing. */
@@ -28,8 +29,6 @@ final class Gateways {
     });
 
     private final Map<Integer, CompletableFuture<Boolean>> checks = new HashMap<>();
-    private int home;
-    private long homeUntil = System.nanoTime();
 
     Gateways(ClientSettings settings, Supplier<RandomGenerator> random) {
         this(settings, random, HttpClient.Builder::build);
@@ -39,6 +38,7 @@ final class Gateways {
             ClientSettings settings, Supplier<RandomGenerator> random, Function<HttpClient.Builder, HttpClient> build) {
         this.settings = settings;
         this.random = random;
+        this.home = new Home(settings.gateways().size(), random, System.nanoTime());
         HttpClient.Builder builder = HttpClient.newBuilder()
                 .connectTimeout(Intention.CONNECT_TIMEOUT)
                 .executor(threads);
@@ -62,21 +62,6 @@ final class Gateways {
 
     URI url(int gateway, String target) {
         return URI.create(settings.gateways().get(gateway).toString().replaceFirst("/$", "") + target);
-    }
-
-    synchronized int home(long now) {
-        if (now - homeUntil >= 0) {
-            home = random.get().nextInt(size());
-            homeUntil = now + Intention.HOME_LIFETIME_NANOS;
-        }
-        return home;
-    }
-
-    /** Later calls should not start where this one has just failed. */
-    synchronized void moved(int from, int to) {
-        if (home == from) {
-            home = to;
-        }
     }
 
     /** Completes once each check of the survey has had its reply or its time. */

@@ -311,6 +311,11 @@ public final class Intention {
         return outcome;
     }
 
+    /** An earlier call has sent the same request, so even the first attempt is a retry. */
+    void repeats() {
+        number++;
+    }
+
     /** Some copy of the request has left, and no answer speaks for it. */
     void doubt() {
         fold(write ? Outcome.UNKNOWN : Outcome.REFUSED);
@@ -336,6 +341,10 @@ public final class Intention {
     }
 
     private int anotherGateway(RandomGenerator random) {
+        return anotherGateway(gateway, gateways, random);
+    }
+
+    static int anotherGateway(int gateway, int gateways, RandomGenerator random) {
         return gateways == 1 ? 0 : (gateway + 1 + random.nextInt(gateways - 1)) % gateways;
     }
 }

@@ -164,6 +164,53 @@ class TallowpayClientTest {
     }
 
     @Test
+    void leavesAGatewayThatServesNothingForOneThatServes() throws Exception {
+        try (ScriptedGateway cutOff = new ScriptedGateway(REFUSED, REFUSED, REFUSED, REFUSED);
+                ScriptedGateway other = new ScriptedGateway(PAID, PAID)) {
+            TallowpayClient client = client(Duration.ZERO, cutOff.url(), other.url());
+            client.checkout(BASKET, 2598).send();
+            client.checkout(BASKET, 2598).send();
+
+            assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
+            Thread.sleep(1_100);
+            assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
+            assertThat(cutOff.requests).hasSize(2);
+            assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "1");
+        }
+    }
+
+    @Test
+    void aWriteThatIsSentAgainElsewhereSaysThatItIsARetryAndStaysUnknown() throws Exception {
+        String expired = answer(504, "{\"status\":504,\"code\":\"expired\",\"detail\":\"\"}", "Outcome: unknown");
+        try (ScriptedGateway home = new ScriptedGateway(expired, REFUSED);
+                ScriptedGateway other = new ScriptedGateway(REFUSED)) {
+            Write<Receipt> payment =
+                    client(Duration.ZERO, home.url(), other.url()).checkout(BASKET, 2598);
+            for (int i = 0; i < 3; i++) {
+                assertThat(payment.send().outcome()).isEqualTo(Outcome.UNKNOWN);
+            }
+
+            assertThat(home.requests).hasSize(2);
+            assertThat(other.requests).hasSize(1);
+            assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
+        }
+    }
+
+    @Test
+    void staysWithAGatewayThatIsOnlyOverloaded() throws Exception {
+        String full = answer(503, "{\"status\":503,\"code\":\"overloaded\",\"detail\":\"\"}", "Outcome: refused");
+        try (ScriptedGateway home = new ScriptedGateway(full, full, full);
+                ScriptedGateway other = new ScriptedGateway()) {
+            TallowpayClient client = client(Duration.ZERO, home.url(), other.url());
+            for (int i = 0; i < 3; i++) {
+                client.checkout(BASKET, 2598).send();
+            }
+
+            assertThat(home.requests).hasSize(3);
+        }
+    }
+
+    @Test
     void aClosedConnectionSendsTheCallToAnotherGatewayWithoutASurvey() throws Exception {
         try (ScriptedGateway stopping = new ScriptedGateway(HANG_UP);
                 ScriptedGateway other = new ScriptedGateway(PAID)) {

@@ -238,7 +238,7 @@ class WhatLeftTest {
             ScriptedGateway dead = new ScriptedGateway();
             dead.close();
             var gateways = new Gateways(ClientSettings.of(List.of(dead.url(), live.url()), () -> "token"));
-            gateways.moved(gateways.home(System.nanoTime()), 0);
+            gateways.home.moved(gateways.home.gateway(System.nanoTime()), 0);
 
             assertThat(new TallowpayClient(gateways)
                             .checkout(BASKET, 1)

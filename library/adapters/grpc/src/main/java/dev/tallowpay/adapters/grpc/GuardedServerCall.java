@@ -13,21 +13,28 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call at a {@link Door}. It is judged the moment before its handler starts: when its one message is complete,
- * or as it opens if the client sends a stream. The one message is held back until then, since some handlers, such as
- * grpc-kotlin's, start as soon as they have it.
+ * One call at a {@link Door}. It is judged the moment before its handler can start: when its one message comes, or
+ * as it opens if the client sends a stream. The half-close would be too late: some handlers, such as grpc-kotlin's, start
+ * on the message, and a message cannot be held back, since gRPC closes its stream when {@code onMessage} returns.
  */
 final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardingServerCall<Q, A> {
     /** A client that retries a stream sends its earlier messages again at once. Those that come after this are new. */
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * Stock clients end a request together with its one message. One who does not must neither keep a place in the limit,
+     * nor look like a stalled handler.
+     */
+    private static final Executor AFTER_HALF_CLOSE_IS_DUE =
+            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final Door door;
     private final Request request;
@@ -37,6 +44,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
     private volatile Stay.@Nullable Admitted stay;
     private volatile boolean closed;
     private volatile boolean turnedAway;
+    private volatile boolean threw;
 
     GuardedServerCall(ServerCall<Q, A> call, Door door, Request request, QueueTimer timer) {
         super(call);
@@ -61,14 +69,21 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
 
     private Listener<Q> listen(Listener<Q> handler) {
         return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(handler) {
-            // No more than the handler has asked for.
-            private final List<Q> held = new ArrayList<>(1);
+            private volatile boolean halfClosed;
 
             @Override
             public void onMessage(Q message) {
                 Stay.Admitted admitted = stay;
                 if (admitted == null) {
-                    held.add(message);
+                    if (mayStart()) {
+                        onErrand(() -> super.onMessage(message));
+                        Stay.Admitted entered = Objects.requireNonNull(stay);
+                        AFTER_HALF_CLOSE_IS_DUE.execute(() -> {
+                            if (!halfClosed) {
+                                entered.leaveTheLimit();
+                            }
+                        });
+                    }
                     return;
                 }
                 if (System.nanoTime() - startedAt > REPLAY_NANOS) {
@@ -84,13 +99,13 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
 
             @Override
             public void onHalfClose() {
-                if (stay != null || (!closed && !isCancelled() && enter())) {
-                    onErrand(() -> {
-                        held.forEach(handler::onMessage);
-                        super.onHalfClose();
-                    });
+                halfClosed = true;
+                // The stubs of grpc-java start their handler here, even if the call has been closed.
+                boolean failedOverItsMessage =
+                        threw && getMethodDescriptor().getType().clientSendsOneMessage();
+                if (stay == null ? mayStart() : !failedOverItsMessage) {
+                    onErrand(super::onHalfClose);
                 }
-                held.clear();
             }
 
             @Override
@@ -134,6 +149,10 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         }
     }
 
+    private boolean mayStart() {
+        return !closed && !isCancelled() && enter();
+    }
+
     /** Returns whether the handler may start. If not, the call has been refused. */
     private boolean enter() {
         Stay decision = door.enter(request, timer.queuedNanos(startedAt));
@@ -162,6 +181,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
         try {
             scope.context().run(() -> admitted.errand().run(callback));
         } catch (RuntimeException thrown) {
+            threw = true;
             // Left to gRPC, a refusal from a blocking stub would reach the caller as UNKNOWN, and be logged.
             Trouble trouble = admitted.troubleBehind(thrown);
             if (trouble == null || closed) {

@@ -18,6 +18,7 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCallListener;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -25,6 +26,7 @@ import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -34,6 +36,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -409,6 +412,89 @@ class GrpcGuardTest {
         assertThatThrownBy(() -> ask(sending(name, Fields.DEADLINE_MS, "0")))
                 .hasMessageEndingWith("refused before the handler started");
         assertThat(end.get()).isEqualTo("cancelled");
+    }
+
+    @Test
+    void aMessageReachesItsHandlerBeforeGrpcClosesIt() throws IOException {
+        String name = InProcessServerBuilder.generateName();
+        Server server = GrpcGuard.server(InProcessServerBuilder.forName(name), Position.INNER)
+                .addService(ServerInterceptors.useInputStreamMessages(ServerServiceDefinition.builder("test")
+                        .addMethod(ASK, ServerCalls.asyncUnaryCall((question, reply) -> answer(reply, question + "!")))
+                        .build()))
+                .build()
+                .start();
+        cleanUp.add(server::shutdownNow);
+
+        // The in-process transport hands this stream on. Like those of the others, it cannot be read once closed.
+        var closable = new MethodDescriptor.Marshaller<String>() {
+            @Override
+            public InputStream stream(String value) {
+                return new BufferedInputStream(new Text().stream(value));
+            }
+
+            @Override
+            public String parse(InputStream stream) {
+                return new Text().parse(stream);
+            }
+        };
+
+        assertThat(ClientCalls.blockingUnaryCall(
+                        open(InProcessChannelBuilder.forName(name)),
+                        ASK.toBuilder(closable, closable).build(),
+                        CallOptions.DEFAULT,
+                        "?"))
+                .isEqualTo("?!");
+    }
+
+    @Test
+    void noHandlerStartsOnceTheCallHasFailedOverItsMessage() throws IOException {
+        var auditing = new ServerInterceptor() {
+            @Override
+            public <Q, A> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
+                        next.startCall(call, headers)) {
+                    @Override
+                    public void onMessage(Q message) {
+                        super.onMessage(message);
+                        throw new UncheckedIOException(
+                                new UnansweredException(Trouble.UNAVAILABLE, "the audit log", null));
+                    }
+                };
+            }
+        };
+        String server = serve(
+                builder -> GrpcGuard.server(builder.directExecutor().intercept(auditing), Position.INNER), this::fail);
+
+        assertThatThrownBy(() -> ask(open(InProcessChannelBuilder.forName(server))))
+                .hasMessageStartingWith("UNAVAILABLE");
+        assertThat(handled).hasValue(0);
+    }
+
+    @Test
+    void aCallerWhoHoldsBackTheEndOfItsRequestKeepsNoPlace() throws Exception {
+        var inFlight = new InFlight();
+        String server = serve(
+                builder -> GrpcGuard.server(builder.directExecutor(), Position.INNER, inFlight),
+                (question, reply) -> answer(reply, "!"));
+        Channel channel = open(InProcessChannelBuilder.forName(server).directExecutor());
+        assertThat(ask(channel)).isEqualTo("!");
+        var end = new CompletableFuture<Status>();
+        ClientCall<String, String> call = channel.newCall(ASK, CallOptions.DEFAULT);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        end.complete(status);
+                    }
+                },
+                new Metadata());
+        call.request(1);
+
+        call.sendMessage("?");
+        inFlight.await(0);
+        call.halfClose();
+        assertThat(end.get().getCode()).isEqualTo(Status.Code.OK);
     }
 
     @Test

@@ -12,5 +12,5 @@
 
 **Cost.** One entry in a concurrent map for each open call.
 
-**The script has a race of its own.** It once answered 19 of 20, with "Half-closed without a request". Its interceptor hangs both events on an unfinished future, which may then run them in reverse.
-With a pause of 20 ms after `startCall`, the unguarded server fails so 20 of 20 times. The script is unchanged.
+**The script had a race of its own.** It once answered 19 of 20, with "Half-closed without a request". Its interceptor hung both events on an unfinished future, which could then run them in reverse.
+With a pause of 20 ms after `startCall`, the unguarded server failed so 20 of 20 times. The interceptor now queues both events on its one thread. With that pause the guarded server answers 20 of 20, and release 0.4.0 still fails all 20 with the `NullPointerException`.

@@ -1,5 +1,7 @@
 package dev.tallowpay.client;
 
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.HashMap;
@@ -103,7 +105,15 @@ final class Gateways {
     /** Each call asks for itself, since the gateway keeps one place for each question. */
     CompletableFuture<Welcome> askForRoom(int gateway) {
         URI url = settings.gateways().get(gateway);
-        return CompletableFuture.supplyAsync(() -> Greeting.send(url, tls(), true), threads);
+        return CompletableFuture.supplyAsync(() -> Greeting.send(url, tls(), true), threads)
+                .thenApply(welcome -> welcome == Welcome.NONE && isProxied(url) ? Welcome.UNSAID : welcome);
+    }
+
+    /** Requests take the JVM's proxy. A greeting goes directly, so its failure then says nothing of the gateway. */
+    private static boolean isProxied(URI url) {
+        ProxySelector selector = ProxySelector.getDefault();
+        return selector != null
+                && selector.select(url).stream().limit(1).anyMatch(proxy -> proxy.type() == Proxy.Type.HTTP);
     }
 
     /** Calls that fall silent together share one check of each gateway. */

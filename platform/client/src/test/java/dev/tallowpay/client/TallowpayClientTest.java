@@ -10,6 +10,8 @@ import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Item;
 import dev.tallowpay.client.Messages.Receipt;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
@@ -223,6 +225,29 @@ class TallowpayClientTest {
             assertThat(result.orElseThrow()).isEqualTo(RECEIPT);
             assertThat(other.greetings).as("a question for room").hasSize(1);
             assertThat(other.requests.get(0).headers()).containsEntry("Attempt", "2");
+        }
+    }
+
+    @Test
+    void behindAForwardProxyACallIsSentAgainThoughNoGreetingGetsOut() throws Exception {
+        ProxySelector usual = ProxySelector.getDefault();
+        try (ScriptedGateway proxy = new ScriptedGateway(HANG_UP, PAID)) {
+            ScriptedGateway walledOff = new ScriptedGateway();
+            walledOff.close();
+            // A younger attempt would not ask for room.
+            proxy.holdsFor = Duration.ofMillis(220);
+            ProxySelector.setDefault(ProxySelector.of(
+                    new InetSocketAddress(proxy.url().getHost(), proxy.url().getPort())));
+            TallowpayClient client = client(Duration.ofMillis(100), walledOff.url());
+
+            assertThat(client.checkout(BASKET, 2598)
+                            .sendAsync()
+                            .get(10, TimeUnit.SECONDS)
+                            .orElseThrow())
+                    .isEqualTo(RECEIPT);
+            assertThat(proxy.requests.get(1).headers()).containsEntry("Attempt", "2");
+        } finally {
+            ProxySelector.setDefault(usual);
         }
     }
 

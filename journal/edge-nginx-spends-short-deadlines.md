@@ -12,7 +12,7 @@ now waits 50 ms for each connection, and claims 0.1 s. Only if that ends in sile
 Rounds that claim nothing were rejected: each draws afresh, and nginx's nine would lose one checkout in 512 beside one dead machine of two. So was asking for a living gateway in a subrequest, since an address in `proxy_pass` gets no kept connections.
 
 **Test.** `BalancerRulesTest.afterSilentMachinesARoundGoesOnToAnotherAndCountsTheWait`, whose case of one machine failed before. The script has all 600 checkouts applied, each in under a second.
-With three of four machines dead (`clients-nginx-redraws-dead-machine --most`), 2 of 600 still ran out of rounds, against 4 before.
+With three of four machines dead (`clients-nginx-redraws-dead-machine --most`), 2 of 600 still ran out of rounds, against 4 before, until [a later fix](clients-nginx-redraws-distant-stopped-gateway.md).
 
 **Cost.** A request that meets a dead machine loses up to 0.1 s more of its deadline than it has used. If it then meets two more, or gateways that take over 50 ms to connect, that is 0.55 s as before.
 

@@ -31,6 +31,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -156,6 +158,47 @@ class BalancerRulesTest {
             }
 
             assertThat(walkedOn).isTrue();
+        }
+    }
+
+    @Test
+    void everyKeyFindsTheOneMachineThatLives() throws Exception {
+        List<String> gateways = new ArrayList<>(List.of(gateway(answering(201, "applied"))));
+        for (int i = 0; i < 5; i++) {
+            gateways.add(silent());
+        }
+        try (Nginx nginx = Nginx.start(dir, gateways);
+                var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<List<String>>> answers = new ArrayList<>();
+            for (int i = 0; i < 5 * KEYS; i++) {
+                String key = "k" + i;
+                answers.add(callers.submit(() -> outcomes(nginx.url(), key)));
+                // All at once would fill the living stand-in's queue of connections.
+                Thread.sleep(20);
+            }
+
+            for (Future<List<String>> answer : answers) {
+                assertThat(answer.get()).containsExactly("applied");
+            }
+        }
+    }
+
+    @Test
+    void everyKeyFindsTheOneGatewayThatLivesThoughEachFailureOutlastsARound() throws Exception {
+        List<String> gateways = new ArrayList<>(List.of(gateway(exchange -> {
+            boolean whole = exchange.getRequestMethod().equals("POST");
+            answering(201, whole ? "applied" : "changed").handle(exchange);
+        })));
+        for (int i = 0; i < 3; i++) {
+            gateways.add(gateway(exchange -> {
+                LockSupport.parkNanos(10_000_000);
+                exchange.close();
+            }));
+        }
+        try (Nginx nginx = Nginx.start(dir, gateways)) {
+            for (int key = 0; key < 2 * KEYS; key++) {
+                assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
+            }
         }
     }
 

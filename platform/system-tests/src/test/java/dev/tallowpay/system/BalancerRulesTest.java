@@ -34,6 +34,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,24 @@ class BalancerRulesTest {
     }
 
     @Test
+    void whatAnOuterBalancerHasSpentIsPassedOn() throws Exception {
+        var spent = new CopyOnWriteArrayList<String>();
+        HttpHandler noting = exchange -> {
+            spent.add(exchange.getRequestHeaders().getFirst("Spent-Seconds"));
+            answering(200, "applied").handle(exchange);
+        };
+        try (Nginx nginx = Nginx.start(dir, List.of(gateway(noting)))) {
+            http.send(
+                    HttpRequest.newBuilder(nginx.url().resolve("/v1/account"))
+                            .header("Spent-Seconds", "5.000+0.100")
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+
+            assertThat(spent).singleElement().asString().matches("5\\.000\\+0\\.100\\+\\d+\\.\\d{3}");
+        }
+    }
+
+    @Test
     void withNoGatewayAtAllTheCallerIsToldToComeBack() throws Exception {
         try (Nginx nginx = Nginx.start(dir, List.of(gateway(HttpExchange::close), dead(2)))) {
             assertThat(outcomes(nginx.url(), "k")).containsExactly("unknown");
@@ -147,14 +166,18 @@ class BalancerRulesTest {
             // The copy of a key that draws a silent machine again comes late, with the headers of its round's start.
             boolean walkedOn = false;
             for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
+                long start = System.nanoTime();
                 List<String> outcomes = outcomes(nginx.url(), "k" + key);
+                double took = (System.nanoTime() - start) / 1e9;
                 List<String> rounds = roundsOfRequest(key);
                 boolean ranOut =
                         machines > 1 && rounds.size() == 9 && !rounds.getLast().endsWith(gateways.getFirst());
                 assertThat(outcomes).containsExactly(ranOut ? "unknown" : "applied");
                 walkedOn = !ranOut
                         && rounds.getLast().contains(",")
-                        && spent.getLast().matches("0\\.\\d+\\+" + ahead);
+                        && spent.getLast().matches("0\\.\\d+\\+" + ahead)
+                        // What is counted ahead was really waited, but for the last try's 50 ms.
+                        && took > sumOf(spent.getLast()) - 0.055;
             }
 
             assertThat(walkedOn).isTrue();
@@ -304,6 +327,12 @@ class BalancerRulesTest {
         servers.add(server);
         server.start();
         return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static double sumOf(String spentSeconds) {
+        return Stream.of(spentSeconds.split("\\+", -1))
+                .mapToDouble(Double::parseDouble)
+                .sum();
     }
 
     /** The addresses that nginx tried in each round, with commas between. */

@@ -68,11 +68,13 @@ final class AttemptHeaders {
         if (text == null) {
             return 0;
         }
-        int plus = text.indexOf('+', 0);
-        return plus < 0
-                ? millisOf(text)
-                : millisOf(text.subSequence(0, plus, false))
-                        + millisOf(text.subSequence(plus + 1, text.length(), false));
+        long millis = 0;
+        int from = 0;
+        for (int plus = text.indexOf('+', 0); plus >= 0; plus = text.indexOf('+', from)) {
+            millis += millisOf(text.subSequence(from, plus, false));
+            from = plus + 1;
+        }
+        return millis + millisOf(text.subSequence(from, text.length(), false));
     }
 
     private static long millisOf(AsciiString text) throws BadRequest {

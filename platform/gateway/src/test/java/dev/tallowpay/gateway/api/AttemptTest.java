@@ -104,6 +104,14 @@ class AttemptTest {
     }
 
     @Test
+    void addsWhatEachProxyHasSpent() throws Exception {
+        Attempt attempt = attemptOf(Call.checkout("k").set("spent-seconds", "0.200+0.100+0.501+0.550"));
+
+        assertThat(attempt.head().deadline().remainingNanos(attempt.head().arrivedAt()))
+                .isEqualTo(649_000_000L);
+    }
+
+    @Test
     void cutsTheBudgetAndReplacesAMalformedTrace() throws Exception {
         Attempt attempt = attemptOf(
                 Call.checkout("k").set("deadline-ms", "9".repeat(30)).set("traceparent", "00-" + "0".repeat(52)));

@@ -424,6 +424,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`curl --http2` failed on long answers](clients-curl-upgrade-overflows.md)
 - [A refused gRPC call said that it was ready](clients-refused-grpc-call-is-ready.md)
 - [The Java client stays with a gateway that is cut off from the pricing tier](clients-stay-with-cut-off-gateway.md)
+- [The gRPC guard passed on a message that gRPC had closed](clients-grpc-held-message-is-closed.md)
+- [Behind a forward proxy the Java client never sent a call again](clients-forward-proxy-never-resends.md)
+- [nginx ran out of rounds beside a living gateway](clients-nginx-redraws-distant-stopped-gateway.md)
+- [nginx dropped an outer balancer's Spent-Seconds](clients-nginx-drops-spent-seconds.md)
 - [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)
 - [After a gateway's pause, merely refused keys crowded out those in doubt](edge-pause-makes-refused-closes-urgent.md)
 - [Price waiters pass the bound where each pricing node has little traffic](edge-price-waiters-pass-the-bound-when-spread.md)

@@ -15,3 +15,5 @@
 **A second reader** took the fix out, and the test failed in both runs: `accept-loss` could not book its entry.
 
 With the fix, it failed once on starved cores, where the move took over ten seconds. It now repeats `accept-loss` up to three times when that asks for it because of a move.
+
+An independent check holds that this is less strict: the move now has up to four times as long. Without the repetition the test failed one of three runs on starved cores, with `run this again`, so the repetition stays.

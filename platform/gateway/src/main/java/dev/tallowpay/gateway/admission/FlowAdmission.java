@@ -350,6 +350,9 @@ final class FlowAdmission implements Backlog.Outlet {
         closed.clear(job.head().shard());
         backlog.pathOpen(job.head().shard());
         Postponement postponed = Responses.postponement(answer);
+        if (postponed == Postponement.TOO_EARLY || postponed == Postponement.IN_A_FAULT) {
+            doubtIfHungUp(job);
+        }
         if (postponed == Postponement.TOO_EARLY) {
             job.done().accept(new Verdict(answer, reception.seeOffEarly(job.head(), job.visit(), traffic)));
         } else if (postponed == Postponement.IN_A_FAULT) {
@@ -362,7 +365,15 @@ final class FlowAdmission implements Backlog.Outlet {
 
     @Override
     public void refuse(Job job, Cause cause) {
+        doubtIfHungUp(job);
         refuse(job.head(), job.visit(), cause, job.done());
+    }
+
+    /** A caller who has hung up never learns that its write was only turned away. */
+    private void doubtIfHungUp(Job job) {
+        if (job.head().keyed() && job.cancellation().cancelled()) {
+            reception.leftInDoubt(job.head());
+        }
     }
 
     void refuse(Head head, Visit visit, Cause cause, Consumer<Verdict> done) {

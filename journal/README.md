@@ -430,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [nginx dropped an outer balancer's Spent-Seconds](clients-nginx-drops-spent-seconds.md)
 - [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)
 - [After a gateway's pause, merely refused keys crowded out those in doubt](edge-pause-makes-refused-closes-urgent.md)
+- [A caller who hung up on a waiting write could not close its key for 30 s](record-close-after-hang-up-starves.md)
 - [Price waiters pass the bound where each pricing node has little traffic](edge-price-waiters-pass-the-bound-when-spread.md)
 - [Checkouts that wait for a price keep keys in doubt open](edge-price-waiters-starve-closes.md)
 - [A rotation skipped a host that an unfinished `apply` was adding](ops-rotate-skips-arriving-host.md)

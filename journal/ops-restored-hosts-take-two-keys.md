@@ -12,7 +12,14 @@ All three were started at once. `up` exited 1 on each and named the clash, but t
 
 **Cause.** The third host inherits the trial's `replaced-token-keys`, which names the original's key. The other replicas conclude that they have missed a rotation, and do not object (`TokenKeyWitness.isBehind`).
 
-**Still open; nothing was built.** To the nodes this is the same as a rotation that two hosts were silent for, after which [the gateway must serve](seats-skipped-host-blocks-gateway.md). Taking that rule out would bring the outage back.
-Left to try: `restore` records the keys that it was told not to use, and a replica objects to those, whatever a gateway says was replaced.
+**Fix.** A restore that is given `--token-keys` notes, in `disputed-token-keys`, each retired key that a folder which was not chosen still held. The host's gateways leave those out when they say what was replaced.
+The other replicas then object, and the third gateway ends. A later rotation's key is not disputed, so [a host that misses it](seats-skipped-host-blocks-gateway.md) still does not block a gateway. A restore that has no choice to offer writes no such file.
 
-**Test.** [The script](../harness/finds/ops-restored-hosts-take-two-keys/run). Its control holds.
+**Rejected on paper.** Having the replicas note the keys that they were told not to use: one that was restored from a copy without word of the trial was told nothing.
+Leaving the key out of `replaced-token-keys`: [a returning gateway](ops-restored-gateway-takes-retired-key.md) must still hear that it is retired.
+
+**Tests.** `RestoreTest.aHostThatWasGivenTheOtherChoiceOfKeysDoesNotPassForOneThatMissedARotation` failed without the note. [The script](../harness/finds/ops-restored-hosts-take-two-keys/run) holds, also with `--control`.
+
+**Cost.** A gateway ends if two store hosts have a disputed key, even if its own host was given the right choice. If a disputed key is later chosen again and replaced, a host that misses that rotation objects.
+
+**Limit.** From the code: if the trial's key was already waiting in the original's `token.key.next`, both choices accept it, and the hosts look like those of a rotation that one has finished. So do hosts that were offered no choice, and restored from copies of different ages.

@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.gateway.auth.TokenMint;
+import dev.tallowpay.node.ReplacedKeys;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Machine;
 import dev.tallowpay.node.map.Posting;
@@ -234,6 +235,10 @@ public final class Cluster {
     /** The bytes that sign bearer tokens. */
     public byte[] tokenKey() {
         return folder.read(folder.tokenKey());
+    }
+
+    public ReplacedKeys replacedTokenKeys() {
+        return new ReplacedKeys(folder.tokenKey());
     }
 
     /** A bearer token for {@code shopper:ID}, {@code merchant:ID} or {@code operator:ID}. */

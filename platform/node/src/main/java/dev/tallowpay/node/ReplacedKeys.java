@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,13 +17,34 @@ public record ReplacedKeys(Path tokenKey) {
         if (!noted.contains(fingerprint)) {
             List<String> all =
                     Stream.concat(noted.stream(), Stream.of(fingerprint)).toList();
-            Folders.replace(file(), String.join("\n", all).getBytes(StandardCharsets.UTF_8));
+            write(file(), all);
+        }
+    }
+
+    /** For a restore that was told whose keys to use: another host may have been told to use these. */
+    public void dispute(Collection<String> fingerprints) throws IOException {
+        if (!fingerprints.isEmpty()) {
+            write(disputes(), fingerprints);
         }
     }
 
     public List<String> read() {
+        return read(file());
+    }
+
+    /** Those that a host can only still be using because it has missed a rotation. */
+    public List<String> undisputed() {
+        List<String> disputed = read(disputes());
+        return read().stream().filter(key -> !disputed.contains(key)).toList();
+    }
+
+    private static void write(Path file, Collection<String> fingerprints) throws IOException {
+        Folders.replace(file, String.join("\n", fingerprints).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static List<String> read(Path file) {
         try {
-            return Files.readAllLines(file());
+            return Files.readAllLines(file);
         } catch (IOException none) {
             return List.of();
         }
@@ -30,5 +52,9 @@ public record ReplacedKeys(Path tokenKey) {
 
     private Path file() {
         return tokenKey.resolveSibling("replaced-token-keys");
+    }
+
+    private Path disputes() {
+        return tokenKey.resolveSibling("disputed-token-keys");
     }
 }

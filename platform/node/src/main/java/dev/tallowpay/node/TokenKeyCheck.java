@@ -67,7 +67,7 @@ final class TokenKeyCheck {
     /**
      * Whether a gateway's keys are those of a group's hosts.
      *
-     * @param replaced as its host's {@link ReplacedKeys} has them
+     * @param replaced as its host's {@link ReplacedKeys#undisputed} has them
      */
     record Question(int group, KeyPrints keys, List<String> replaced) {
         /** From the words after the command's name. */
@@ -143,7 +143,7 @@ final class TokenKeyCheck {
     private void run(Inquiry inquiry, Peer self, KeyWatch own, ReplacedKeys replaced) {
         for (int turn = 0; ; turn++) {
             Roster roster = rosters.get();
-            Question question = new Question(turn % roster.shards(), own.prints(), replaced.read());
+            Question question = new Question(turn % roster.shards(), own.prints(), replaced.undisputed());
             // A group that is down must not keep the others from being asked soon.
             int round = turn / roster.shards();
             Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);

@@ -103,6 +103,22 @@ class RestoreTest extends CommandTest {
     }
 
     @Test
+    void aHostThatWasGivenTheOtherChoiceOfKeysDoesNotPassForOneThatMissedARotation() throws IOException {
+        Path b = dir.resolve("backup");
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
+            asUser("ann", "backup", "--dir", cluster.control().dir(), "--out", b);
+        }
+        String original = restoredKeys("ann", b, "trial").inUse();
+        rotated("ann", "trial");
+        String chosen = chosenKeys("ann", b, "trial", "new").inUse();
+        rotated("ann", "new");
+
+        var replaced = Cluster.open(dir.resolve("new")).replacedTokenKeys();
+        assertThat(replaced.read()).containsExactly(original, chosen);
+        assertThat(replaced.undisputed()).containsExactly(chosen);
+    }
+
+    @Test
     void aRotationInACopyOfTheFolderNeverReplacesTheOriginalsKey() throws IOException {
         Path d = dir.resolve("d");
         Path b = dir.resolve("backup");

@@ -66,6 +66,10 @@ public final class KeyNews {
                 retired.add(key);
             }
         }
+        // A silent host takes seconds, and this note would replace that of a rotation in the meantime.
+        if (isOutdated(note, cluster)) {
+            return enclose(cluster, backup);
+        }
         if (gateways.same()) {
             note = note.confirmedNow();
         }
@@ -79,12 +83,17 @@ public final class KeyNews {
         }
         NoteBoard.in(backup, cluster.id()).post(checked);
         tellUser(cluster.id(), checked);
-        return gateways.fit();
+        return isOutdated(note, cluster) ? enclose(cluster, backup) : gateways.fit();
+    }
+
+    private static boolean isOutdated(KeyNote note, Cluster cluster) throws IOException {
+        return !TokenKeyFiles.of(cluster).equals(note.keys());
     }
 
     /** For a restored folder. Nobody else hears of it before it rotates, so that a trial leaves no trace. */
     static void inherit(Cluster restored, LatestKeys latest) throws IOException {
         own(restored).post(first(restored, latest.retired(), latest.sources()).withoutKeys());
+        restored.replacedTokenKeys().dispute(latest.disputed());
     }
 
     private static KeyNote current(Cluster cluster) throws IOException {

@@ -26,9 +26,10 @@ import java.util.stream.Stream;
  * if one of those has changed the keys, the operator must choose.
  *
  * @param found empty if every key that is left has been retired
+ * @param disputed those of the retired keys that a folder which was not chosen still held
  * @param sources the backups that the restored cluster descends from
  */
-record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sources) {
+record LatestKeys(Optional<Found> found, Set<String> retired, Set<String> disputed, List<Source> sources) {
     private static final int NAME_DIGITS = 8;
 
     record Found(TokenKeyFiles keys, Path place) {}
@@ -55,7 +56,13 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                         places.map(known -> Path.of(known.backup())).stream())
                 .toList();
         List<KeyNote> notes = newestFirst(backups, cluster);
-        Claim claim = choose(claims(backup, contents, notes), choice);
+        List<Claim> claims = claims(backup, contents, notes);
+        Claim claim = choose(claims, choice);
+        Set<String> disputed = claims.stream()
+                .filter(other -> !other.name().equals(claim.name()))
+                .flatMap(other -> other.held().stream())
+                .filter(claim.retired()::contains)
+                .collect(Collectors.toSet());
         TokenKeyFiles saved = contents.cluster().tokenKeys();
         Optional<Found> found = Stream.concat(
                         keysOf(notes.stream().filter(note -> note.held().equals(claim.held()))),
@@ -70,7 +77,7 @@ record LatestKeys(Optional<Found> found, Set<String> retired, List<Source> sourc
                         notes.stream().flatMap(note -> note.sources().stream()))
                 .distinct()
                 .toList();
-        return new LatestKeys(found, claim.retired(), sources);
+        return new LatestKeys(found, claim.retired(), disputed, sources);
     }
 
     private static List<KeyNote> newestFirst(List<Path> backups, String cluster) {

@@ -464,6 +464,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rotate link` waits for a replica that is moving to a dead host](ops-rotate-link-after-move-to-dead-host.md)
 - [A second `accept-loss` put the term ahead of the clock](core-third-loss-revives-accepted-loss.md)
 - [Hosts that are restored with different token keys all serve](ops-restored-hosts-take-two-keys.md)
+- [A backup overwrote the word of a retirement](ops-backup-overwrites-word-of-retirement.md)
+- [A running spare gateway that misses a rotation keeps the retired key](ops-rotate-skips-running-spare.md)
+- [A woken gateway whose plan was taken back takes the retired key until it gets the map](ops-woken-arrival-takes-retired-key.md)
+- [A gateway accepts a retired key that was left in `token.key.next`](ops-gateway-takes-stale-next-key.md)
+- [A store group whose plan was taken back comes into service with a retired key](ops-plan-taken-back-lists-group-with-retired-key.md)
+- [A restore makes a new key although the backup holds one that was still accepted](ops-restore-drops-waiting-key-after-next-rotation.md)
 - [An upgrade from 0.3.0 refuses a replica that was rebuilt](ops-upgrade-refuses-rebuilt-replica.md)
 - [`restore` refused the topology that `backup` had written](ops-restore-refuses-own-topology.md)
 - [No way on from a survivor that missed two changes of seat](runbook-one-of-three-after-two-replaces.md)

@@ -19,4 +19,4 @@ Leaving it out of the backup is not enough either, since a restore reads the fol
 
 **Cost.** One more question in a backup that has such a key; a silent host delays it by 3 s. A retired key that is chosen again is restored only once it is in use, or a backup has seen a gateway accept it.
 
-**Limit.** A host that knows of the retirement must answer, and 0.4.0 noted none. The file itself stays. From the code, a gateway that is started on that host would accept its key, as it does any key that the operator puts there.
+**Limit.** A host that knows of the retirement must answer, and 0.4.0 noted none. The file itself stays. A gateway that is started on that host [accepts its key](ops-gateway-takes-stale-next-key.md), as it does any key that the operator puts there.

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.replica;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.raft.Openings;
 import dev.tallowpay.raft.Position;
@@ -15,6 +16,7 @@ import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Deliver;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.state.Agreement;
@@ -156,7 +158,10 @@ final class Probation implements Service {
             case DELIVER -> {
                 Deliver.Builder comparisons = request.getDeliver().toBuilder();
                 comparisons.getParcelsBuilderList().forEach(Parcel.Builder::clearSends);
-                pass(call, StoreRequest.newBuilder().setDeliver(comparisons), done);
+                pass(
+                        call,
+                        StoreRequest.newBuilder().setDeliver(comparisons),
+                        reply -> done.accept(withUnsureSlots(call.shard(), reply)));
             }
             case PULL -> {
                 introduceLastGroup(call);
@@ -193,6 +198,20 @@ final class Probation implements Service {
             }
             case GIVE, ADVANCE, SHIPMENT, SHIP_AGAIN -> done.accept(NOT_YET);
         }
+    }
+
+    /** Old data cannot say that it never got a slot, so a group that holds one of these must go on asking. */
+    private Reply withUnsureSlots(int shard, Reply reply) {
+        if (!lostHistory() || !(reply instanceof Reply.Answer answer)) {
+            return reply;
+        }
+        StoreResponse.Builder response = answer.as(StoreResponse.parser()).toBuilder();
+        if (response.hasReceipts()) {
+            ByteString mapped =
+                    Placement.of(node.roster().slots()).slotsOf(shard).toBytes();
+            response.getReceiptsBuilder().getReceiptsBuilderList().forEach(receipt -> receipt.setUnsureSlots(mapped));
+        }
+        return new Reply.Answer(response.build().toByteArray());
     }
 
     /** Other groups would settle keys and money by them. */

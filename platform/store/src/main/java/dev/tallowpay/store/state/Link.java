@@ -86,8 +86,11 @@ final class Link {
         received.add(epoch, sequence);
     }
 
-    void acknowledge(Mark mark, long term) {
+    void heardOfSlots(long term) {
         receiptTerm = term;
+    }
+
+    void acknowledge(Mark mark) {
         if (mark.getSequence() > acknowledged.getSequence()) {
             acknowledged = mark;
         }

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.Pulled;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.Receipts;
 import dev.tallowpay.store.api.Send;
+import dev.tallowpay.store.api.Slots;
 import dev.tallowpay.store.api.StoreLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,11 +151,21 @@ final class Outbox {
         placements.forEach(shard::learn);
         for (Receipt receipt : receipts.getReceiptsList()) {
             streams.of(receipt.getDestination()).acknowledge(receipt.getThroughSequence());
-            links.with(receipt.getDestination()).acknowledge(markOf(receipt), links.term());
+            links.with(receipt.getDestination()).acknowledge(markOf(receipt));
+            if (!leavesSlotsInDoubt(receipt)) {
+                links.with(receipt.getDestination()).heardOfSlots(links.term());
+            }
             if (receipt.hasRecollection()) {
                 links.compare(receipt.getDestination(), receipt.getRecollection());
             }
         }
+    }
+
+    /** Whether both may have forgotten a move, which the destination's newest data would bring back. Slots only move upwards. */
+    private boolean leavesSlotsInDoubt(Receipt receipt) {
+        return receipt.getDestination() > shard.number()
+                && Slots.parse(receipt.getUnsureSlots()).stream()
+                        .anyMatch(slot -> shard.placement().shardOfSlot(slot) == shard.number());
     }
 
     private static Mark markOf(Receipt receipt) {

@@ -8,10 +8,16 @@ import static dev.tallowpay.store.state.Build.pull;
 import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.Pulled;
+import dev.tallowpay.store.api.Receipt;
+import dev.tallowpay.store.api.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +49,28 @@ class RolledBackSourceTest {
             carry(source, target);
             assertThat(hasCompared(source)).isTrue();
             assertThat(source.ask(lookUpKey(LATE, "k")).hasNotHere()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {EARLY, LATE})
+    void aTargetThatHasGoneBackTooCannotVouchForSlotsThatTheSourceHolds(String mappedAtTarget, @TempDir Path dir)
+            throws IOException {
+        try (Replica source = new Replica(dir.resolve("0"), 0, 1);
+                Replica target = new Replica(dir.resolve("1"), 1, 1)) {
+            move(source, target, EARLY);
+            source.beginTerm();
+            ByteString unsure =
+                    Slots.of(IntStream.of(Placement.slotOf(mappedAtTarget))).toBytes();
+
+            Parcel comparison = source.ask(pull(0)).getPulled().getComparisons(0);
+            Receipt receipt = target.ask(deliver(comparison)).getReceipts().getReceipts(0);
+            source.ask(acknowledge(
+                    List.of(receipt.toBuilder().setUnsureSlots(unsure).build())));
+            assertThat(hasCompared(source)).isEqualTo(mappedAtTarget.equals(EARLY));
+
+            carry(source, target);
+            assertThat(hasCompared(source)).isTrue();
         }
     }
 

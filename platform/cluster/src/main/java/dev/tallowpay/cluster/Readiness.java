@@ -64,14 +64,10 @@ final class Readiness {
 
     /** Every shard is serving by now, so each leader here soon compares its history with all the others'. */
     private void awaitAgreement() {
-        // A group that an interrupted change has yet to list has no slots, and no ledger calls it.
-        List<Slot> stores = nodes.stream()
-                .filter(slot -> slot.tier() == Tier.STORE && slot.posting().inForce())
-                .toList();
-        List<NodeStatus> leaders = leadersAmong(stores);
-        while (!leaders.stream().allMatch(NodeStatus::hasCompared)) {
+        List<NodeStatus> leaders = leaders();
+        while (!haveCompared(leaders)) {
             pause("the store groups have not compared their histories, for which they need a ledger");
-            leaders = leadersAmong(stores);
+            leaders = leaders();
         }
         List<String> losses = leaders.stream()
                 .filter(leader -> leader.facts().has("history_lost"))
@@ -91,6 +87,27 @@ final class Readiness {
                     String.join("\n", losses)
                             + "\nIts data is an older copy, or was begun afresh. Put its newest data back, or restore all groups from one backup.");
         }
+    }
+
+    private boolean haveCompared(List<NodeStatus> leaders) {
+        return leaders.stream()
+                .allMatch(leader ->
+                        leader.hasCompared() || isBelowALoss(leader.slot().group(), leaders));
+    }
+
+    /** Such a group may be unable to compare until that loss has been dealt with. */
+    private boolean isBelowALoss(int group, List<NodeStatus> leaders) {
+        return lost.stream().anyMatch(other -> other > group)
+                || leaders.stream()
+                        .anyMatch(leader ->
+                                leader.slot().group() > group && leader.facts().has("history_lost"));
+    }
+
+    private List<NodeStatus> leaders() {
+        // A group that an interrupted change has yet to list has no slots, and no ledger calls it.
+        return leadersAmong(nodes.stream()
+                .filter(slot -> slot.tier() == Tier.STORE && slot.posting().inForce())
+                .toList());
     }
 
     private List<NodeStatus> leadersAmong(List<Slot> stores) {
@@ -142,10 +159,10 @@ final class Readiness {
                 int group = Placement.of(cluster.slotTable()).shardOf(callers.get(shard));
                 if (answer.statusCode() == 200) {
                     lost.remove(group);
-                } else if (answer.body().contains("history_lost") || hasLostHistory(group)) {
+                } else if (answer.body().contains("history_lost") || says(group, "history_lost")) {
                     // It has been reached, and is named later.
                     lost.add(group);
-                } else {
+                } else if (!says(group, "awaits_comparison") || !isBelowALoss(group, leaders())) {
                     return Optional.of(new Obstacle(
                             gateway, gateway.name() + " cannot reach shard " + shard + ": " + answer.body()));
                 }
@@ -157,12 +174,12 @@ final class Readiness {
         return Optional.empty();
     }
 
-    /** Such a group may have lost its slots too, and then no look-up gets to it. */
-    private boolean hasLostHistory(int group) {
+    /** Of a leader on this machine. A group that has lost history may have lost its slots too, and then no look-up gets to it. */
+    private boolean says(int group, String fact) {
         List<Slot> replicas = nodes.stream()
                 .filter(slot -> slot.tier() == Tier.STORE && slot.group() == group)
                 .toList();
-        return leadersAmong(replicas).stream().anyMatch(leader -> leader.facts().has("history_lost"));
+        return leadersAmong(replicas).stream().anyMatch(leader -> leader.facts().has(fact));
     }
 
     /** What a host can find out without a token. */

@@ -473,4 +473,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An upgrade from 0.3.0 refuses a replica that was rebuilt](ops-upgrade-refuses-rebuilt-replica.md)
 - [`restore` refused the topology that `backup` had written](ops-restore-refuses-own-topology.md)
 - [No way on from a survivor that missed two changes of seat](runbook-one-of-three-after-two-replaces.md)
-- [After `accept-loss`, a growth's source trusts a target that has gone back too](ops-accepted-source-trusts-rolled-back-target.md)
+- [After `accept-loss`, a growth's source trusted a target that had gone back too](ops-accepted-source-trusts-rolled-back-target.md)

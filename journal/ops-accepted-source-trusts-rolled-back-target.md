@@ -14,6 +14,8 @@ It dropped them, with the credits, when it heard of the move.
 **Fix.** A leader that has lost history names, in its receipts, the slots that the map has at its group. A lower group that holds one of them does not count the receipt as a comparison, so its own loss cannot be accepted
 until the higher group has its data back or its loss accepted. That is kept in memory and decides nothing that is stored.
 
+At first that made `up` wait three minutes for the comparison, and not name the loss. It no longer waits for a group below one that has lost history.
+
 A wrong guess was that a source without a caller's write since its copy reports no loss, and would serve at once. In a run it reported one. The fix covers that case as well.
 
 **Tests.** `RolledBackSourceTest.aTargetThatHasGoneBackTooCannotVouchForSlotsThatTheSourceHolds`, which failed without the fix, and [the script](../harness/finds/ops-accepted-source-trusts-rolled-back-target/run).

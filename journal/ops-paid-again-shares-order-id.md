@@ -51,7 +51,7 @@ and adds up the events in the background (`BaseSearch`), as far as the feed went
 | Search backwards, and stop at the first indexed credit | 100 paid in format 1, 100 again and 100 refunded look there just like 100 paid once and refunded under 0.4.0. |
 | Resume a search that failed | The shard may have gone back meanwhile, and a sum over two histories could allow too much. |
 
-**Cost.** Such a refund waits for one read of the merchant's history, 256 events a call, and one order of a merchant at a time on each ledger. On a shard with data of format 1 that also befalls an excessive refund of an ordinary order that 0.4.0 had refunded, once for each order.
-A call that fails starts the search over. Its time on a long history was not measured.
+**Cost.** Such a refund waits for one read of the merchant's history, 256 events a call. [Orders that wait together share one](record-repeated-old-refunds-scan-the-feed.md). On a shard with data of format 1 that also befalls an excessive refund of an ordinary order that 0.4.0 had refunded, once for each order.
+A call that fails starts the search over.
 
-**Tests.** Nine cases of `PaidAgainTest` failed without the fix. Its refunds now come back once after `order_not_settled`. Real clusters of 0.4.0, upgraded node by node, and of format 1 were also taken through a loss and second payments, and refunded exactly what was credited.
+**Tests.** Nine cases of `PaidAgainTest` failed without the fix. In the cases about older releases, its refunds come back once after `order_not_settled`. Real clusters of 0.4.0, upgraded node by node, and of format 1 were also taken through a loss and second payments, and refunded exactly what was credited.

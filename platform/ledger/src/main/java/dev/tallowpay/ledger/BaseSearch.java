@@ -1,5 +1,6 @@
 package dev.tallowpay.ledger;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.domain.Exchange;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
@@ -19,8 +20,10 @@ import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.Transaction;
 import dev.tallowpay.store.api.Transfers;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -35,51 +38,90 @@ final class BaseSearch {
     /** For any two calls in a row, so that a search does not go on in another history of the shard. */
     private static final Duration TWO_STEPS = Duration.ofSeconds(4);
 
+    /** Of one merchant. Any further order is left to its refund's next attempt. */
+    private static final int WAITING_ORDERS = 1024;
+
     private final Clock clock;
-    private final Set<String> merchants = new HashSet<>();
+    private final Map<String, Search> byMerchant = new HashMap<>();
 
     BaseSearch(Clock clock) {
         this.clock = clock;
     }
 
-    /** Does nothing while another of this merchant's orders is being searched for. It never answers the exchange. */
+    /** Orders that come during a reading of their merchant's events share the next. It never answers the exchange. */
     void begin(Exchange refund, Refundable order) {
         String merchant = refund.view().caller().text();
-        if (merchants.add(merchant)) {
-            new Search(refund, merchant, order).begin();
+        boolean running = byMerchant.containsKey(merchant);
+        Search search = byMerchant.computeIfAbsent(merchant, _ -> new Search(refund, merchant));
+        if (search.waiting.size() < WAITING_ORDERS) {
+            search.waiting.put(order.id(), order);
+        }
+        if (!running) {
+            search.beginReading();
         }
     }
 
+    /** The sum of an order's events, as far as the feed went when its row was read. */
+    private static final class Sum {
+        private final Refundable order;
+        private final Findings start;
+        private final long events;
+        private long refundable;
+
+        Sum(Refundable order, Findings start) {
+            this.order = order;
+            this.start = start;
+            events = start.getFoundList().getLast().getNumber();
+        }
+    }
+
+    /** It makes one call at a time. */
     private final class Search {
         private final Exchange refund;
         private final String merchant;
-        private final Refundable order;
+        private final Map<String, Refundable> waiting = new HashMap<>();
+        private final Map<String, Sum> sums = new HashMap<>();
         private Deadline nextDeadline = Deadline.after(TWO_STEPS, clock);
         private long position;
-        private long refundable;
+        private long events;
 
-        Search(Exchange refund, String merchant, Refundable order) {
+        Search(Exchange refund, String merchant) {
             this.refund = refund;
             this.merchant = merchant;
-            this.order = order;
         }
 
-        void begin() {
+        void beginReading() {
+            if (waiting.isEmpty()) {
+                end();
+                return;
+            }
+            List<Refundable> orders = List.copyOf(waiting.values());
+            waiting.clear();
+            sums.clear();
+            position = 0;
+            events = 0;
+            readRows(orders.iterator());
+        }
+
+        private void readRows(Iterator<Refundable> orders) {
+            if (!orders.hasNext()) {
+                addUp();
+                return;
+            }
+            Refundable order = orders.next();
             read(order.query(merchant).addReads(page(0)), start -> {
                 if (order.lacksBase(start)) {
-                    addUp(start, start.getFoundList().getLast().getNumber());
-                } else {
-                    end();
+                    Sum sum = new Sum(order, start);
+                    sums.put(order.id(), sum);
+                    events = Math.max(events, sum.events);
                 }
+                readRows(orders);
             });
         }
 
-        private void addUp(Findings start, long events) {
+        private void addUp() {
             if (position == events) {
-                Transaction.Builder note = Transaction.newBuilder()
-                        .setOwner(merchant)
-                        .addBranches(Branch.newBuilder().addMutations(order.noteBase(start, refundable)));
-                ask(StoreRequest.newBuilder().setTransaction(note), _ -> end());
+                noteBases(sums.values().iterator());
                 return;
             }
             int limit = (int) Math.min(PAGE_EVENTS, events - position);
@@ -89,14 +131,28 @@ final class BaseSearch {
                     end();
                     return;
                 }
-                position += page.getEntriesCount();
-                refundable += page.getEntriesList().stream()
-                        .map(entry -> Trusted.parse(Posting.parser(), Span.of(entry.toByteArray())))
-                        .filter(posting -> posting.getReference().equals(order.id()))
-                        .mapToLong(Posting::getChange)
-                        .sum();
-                addUp(start, events);
+                for (ByteString entry : page.getEntriesList()) {
+                    Posting posting = Trusted.parse(Posting.parser(), Span.of(entry.toByteArray()));
+                    Sum sum = sums.get(posting.getReference());
+                    if (sum != null && position < sum.events) {
+                        sum.refundable += posting.getChange();
+                    }
+                    position++;
+                }
+                addUp();
             });
+        }
+
+        private void noteBases(Iterator<Sum> found) {
+            if (!found.hasNext()) {
+                beginReading();
+                return;
+            }
+            Sum sum = found.next();
+            Transaction.Builder note = Transaction.newBuilder()
+                    .setOwner(merchant)
+                    .addBranches(Branch.newBuilder().addMutations(sum.order.noteBase(sum.start, sum.refundable)));
+            ask(StoreRequest.newBuilder().setTransaction(note), _ -> noteBases(found));
         }
 
         private Read.Builder page(int limit) {
@@ -121,7 +177,7 @@ final class BaseSearch {
         }
 
         private void end() {
-            merchants.remove(merchant);
+            byMerchant.remove(merchant, this);
         }
     }
 }

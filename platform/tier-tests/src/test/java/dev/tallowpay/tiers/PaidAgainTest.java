@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +83,7 @@ class PaidAgainTest extends Shop {
         forgetWhichCreditWasRefunded();
         pay(again);
 
-        assertExactlyRefundable(lost - refunded + again);
+        assertExactlyRefundable(lost - refunded + again, this::refundOfAnOlderRelease);
     }
 
     @ParameterizedTest
@@ -93,7 +94,7 @@ class PaidAgainTest extends Shop {
         assertThat(refund(50).hasRefunded()).isTrue();
         forgetWhichCreditWasRefunded();
 
-        assertExactlyRefundable(350);
+        assertExactlyRefundable(350, this::refundOfAnOlderRelease);
     }
 
     @ParameterizedTest
@@ -105,7 +106,7 @@ class PaidAgainTest extends Shop {
         }
         pay(again);
 
-        assertExactlyRefundable(lost - refunded + again);
+        assertExactlyRefundable(lost - refunded + again, this::refundOfAnOlderRelease);
     }
 
     @Test
@@ -115,7 +116,7 @@ class PaidAgainTest extends Shop {
         assertThat(refund(100).hasRefunded()).isTrue();
         forgetWhichCreditWasRefunded();
 
-        assertExactlyRefundable(200);
+        assertExactlyRefundable(200, this::refundOfAnOlderRelease);
     }
 
     @Test
@@ -134,7 +135,49 @@ class PaidAgainTest extends Shop {
 
         assertThat(first.getRejection().getReason()).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
         assertThat(World.answer(meanwhile.getFirst()).hasRefunded()).isTrue();
-        assertExactlyRefundable(520);
+        assertExactlyRefundable(520, this::refundOfAnOlderRelease);
+    }
+
+    @Test
+    void ordersThatWaitTogetherShareASearchAndEachGetsItsOwnSum() throws IOException {
+        payInFormat1AndLose(100);
+        pay(300);
+        List<String> orders = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            order = world.ask(buyTea("old" + i, 2, 200)).getReceipt().getOrderId();
+            settle();
+            assertThat(refund(200 - i).hasRefunded()).isTrue();
+            forgetWhichCreditWasRefunded();
+            orders.add(order);
+        }
+        orders.add(world.ask(buyTea("k", 3, 300)).getReceipt().getOrderId());
+        for (int i = 0; i < 5_000; i++) {
+            changeMerchant(orderEvent("another" + i, 0));
+        }
+        List<StoreRequest> pages = new ArrayList<>();
+        world.onServed = (_, request) -> {
+            if (request.getQuery().getReadsCount() == 1
+                    && request.getQuery().getReads(0).hasPage()) {
+                pages.add(request);
+            }
+        };
+
+        List<Reply> replies = new ArrayList<>();
+        for (String id : orders) {
+            world.send(0, Calls.refund(merchant, "again" + keys++, id, 200), World.BUDGET, replies::add);
+        }
+        world.time.runUntil(() -> replies.size() == orders.size());
+        settle();
+
+        for (int i = 0; i < 10; i++) {
+            order = orders.get(i);
+            assertThat(refund(i + 1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+            assertThat(i == 0 || refund(i).hasRefunded()).isTrue();
+        }
+        order = orders.getLast();
+        assertExactlyRefundable(400);
+        // A reading has 20 pages, and each of the two ledgers makes at most two.
+        assertThat(pages).hasSizeBetween(20, 80);
     }
 
     @Test
@@ -148,7 +191,7 @@ class PaidAgainTest extends Shop {
         world.time.pass(Duration.ofSeconds(10));
         world.shardOf(merchant).thaw();
 
-        assertExactlyRefundable(300);
+        assertExactlyRefundable(300, this::refundOfAnOlderRelease);
     }
 
     /** A known issue: see journal/ops-refund-of-lost-credit-waits-for-ever.md. */
@@ -219,10 +262,14 @@ class PaidAgainTest extends Shop {
     }
 
     private void assertExactlyRefundable(long amount) {
-        assertThat(refund(amount + 1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
-        assertThat(refund(amount - 1).hasRefunded()).isTrue();
-        assertThat(refund(1).hasRefunded()).isTrue();
-        assertThat(refund(1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertExactlyRefundable(amount, this::refund);
+    }
+
+    private void assertExactlyRefundable(long amount, LongFunction<Response> refund) {
+        assertThat(refund.apply(amount + 1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        assertThat(refund.apply(amount - 1).hasRefunded()).isTrue();
+        assertThat(refund.apply(1).hasRefunded()).isTrue();
+        assertThat(refund.apply(1).getDecline().getReason()).isEqualTo(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
         assertThat(world.balance(merchant)).isEqualTo(2_000);
     }
 
@@ -297,8 +344,12 @@ class PaidAgainTest extends Shop {
         settle();
     }
 
-    /** Comes back once if it is told to. */
     private Response refund(long amount) {
+        return world.ask(Calls.refund(merchant, "refund" + keys++, order, amount));
+    }
+
+    /** Comes back once if it is told to, since the ledger may have to search the merchant's events. */
+    private Response refundOfAnOlderRelease(long amount) {
         Request.Builder refund = Calls.refund(merchant, "refund" + keys++, order, amount);
         Response first = world.ask(refund);
         if (first.getRejection().getReason() != Rejection.Reason.ORDER_NOT_SETTLED) {

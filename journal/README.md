@@ -438,6 +438,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second restore borrowed the old folder's certificate](ops-second-restore-borrows-certificate.md)
 - [Retries of excessive refunds overdraw the store's budget](record-excessive-refunds-overdraw-retry-budget.md)
 - [A refund of an order whose credit was lost gets 503 for ever](ops-refund-of-lost-credit-waits-for-ever.md)
+- [Repeated refunds of old orders wait for a reading of all events](record-repeated-old-refunds-scan-the-feed.md)
 - [A restore brings back a retired key from a stale `token.key.next`](ops-restore-revives-stale-next-key.md)
 - [A gateway whose plan was taken back comes into service with a retired key](ops-plan-taken-back-keeps-retired-key.md)
 - [A rotation skipped a store group that an unfinished `apply` was adding](ops-rotate-skips-arriving-group.md)

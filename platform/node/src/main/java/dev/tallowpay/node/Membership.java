@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The secrets and terms that make this node one of its cluster. Only a gateway uses the token keys; the other
@@ -83,8 +84,8 @@ public final class Membership {
     }
 
     /** For a gateway. It ends the process if the store's hosts have another token key. */
-    TokenKeyCheck checkTokenKey() {
-        check.start(self, tokenKeys, replaced);
+    TokenKeyCheck checkTokenKey(BooleanSupplier regular) {
+        check.start(self, tokenKeys, replaced, regular);
         return check;
     }
 
@@ -93,7 +94,7 @@ public final class Membership {
         return self.tier() == Tier.GATEWAY && !check.hasAsked();
     }
 
-    /** Whether this is a gateway that refuses every request, because its {@link TokenKeyCheck} has had no answer. */
+    /** Whether this is a gateway that refuses every request, because its {@link TokenKeyCheck} has no confirmation that holds. */
     boolean awaitsConfirmation() {
         return self.tier() == Tier.GATEWAY && !check.passed();
     }

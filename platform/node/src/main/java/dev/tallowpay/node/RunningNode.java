@@ -81,7 +81,7 @@ final class RunningNode {
         membership.followRotations(rpc);
         if (config.tier() == Tier.GATEWAY) {
             // A rotation waits only for the gateways that the map has.
-            map.onReturn(membership::checkTokenKey);
+            map.onReturn(() -> membership.checkTokenKey(map::isRegular));
         }
         // The exit drains the node, as a signal does.
         map.follow(rpc, System::exit);
@@ -94,7 +94,7 @@ final class RunningNode {
             }
         }
         if (config.tier() == Tier.GATEWAY) {
-            TokenKeyCheck tokenKey = membership.checkTokenKey();
+            TokenKeyCheck tokenKey = membership.checkTokenKey(map::isRegular);
             rpc.dialAhead(Tier.PRICING);
             Rehearsal.Tally rehearsed = Rehearsal.run(Rehearsal.REQUESTS, Rehearsal.LIMIT, publicTls);
             LOG.log(Level.INFO, "rehearsed " + rehearsed.sent() + " requests");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -22,12 +23,16 @@ import java.util.stream.Stream;
  * replicas of a store group know, since no write is made without two. A gateway does not wait for a store that is down,
  * for it has callers to refuse meanwhile; it judges no token until it has heard. It also asks through the pricing tier, so
  * its question gets to the store whenever a request would.
+ *
+ * <p>A rotation may pass over a silent spare, or an arrival whose plan was taken back. So those keep asking, and judge
+ * tokens only while they have a {@link TokenKeyLease}.
  */
 final class TokenKeyCheck {
     private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final Duration PAUSE_DURING_UPGRADE = Duration.ofSeconds(5);
+    private static final Duration RENEWAL = Duration.ofSeconds(1);
     private static final int MAJORITY = Roster.REPLICAS / 2 + 1;
     private static final int EXIT_BAD_INPUT = 2;
     private static final System.Logger LOG = System.getLogger(TokenKeyCheck.class.getName());
@@ -92,9 +97,9 @@ final class TokenKeyCheck {
     }
 
     /** One run of the check. An answer to an earlier one may be from before a rotation. */
-    private record Inquiry(CompletableFuture<Boolean> asked, AtomicBoolean passed) {
+    private record Inquiry(CompletableFuture<Boolean> asked, AtomicBoolean passed, TokenKeyLease lease) {
         Inquiry() {
-            this(new CompletableFuture<>(), new AtomicBoolean());
+            this(new CompletableFuture<>(), new AtomicBoolean(), new TokenKeyLease());
         }
     }
 
@@ -107,19 +112,32 @@ final class TokenKeyCheck {
         this.consoles = consoles;
     }
 
-    /** For a gateway. It ends the process if the store's hosts know another token key. Each call begins anew. */
-    void start(Peer self, KeyWatch own, ReplacedKeys replaced) {
+    /**
+     * For a gateway. It ends the process if the store's hosts know another token key. Each call begins anew.
+     *
+     * @param regular whether the gateway is in service and no spare, so that every rotation waits for it
+     */
+    void start(Peer self, KeyWatch own, ReplacedKeys replaced, BooleanSupplier regular) {
         Inquiry inquiry = new Inquiry();
         latest = inquiry;
-        Roster roster = rosters.get();
-        if (Stream.of(Tier.GATEWAY, Tier.STORE)
-                .flatMap(tier -> roster.tier(tier).stream())
-                .allMatch(self::sharesMachineWith)) {
+        BooleanSupplier awaited = () -> regular.getAsBoolean() || hasOnlyKeyFiles(self);
+        if (hasOnlyKeyFiles(self)) {
             inquiry.passed.set(true);
             inquiry.asked.complete(true);
-        } else {
-            Thread.ofPlatform().name("token-key").daemon().start(() -> run(inquiry, self, own, replaced));
         }
+        Thread.ofPlatform().name("token-key").daemon().start(() -> {
+            if (!inquiry.passed.get()) {
+                run(inquiry, self, own, replaced, awaited);
+            }
+            renew(inquiry, self, own, replaced, awaited);
+        });
+    }
+
+    private boolean hasOnlyKeyFiles(Peer self) {
+        Roster roster = rosters.get();
+        return Stream.of(Tier.GATEWAY, Tier.STORE)
+                .flatMap(tier -> roster.tier(tier).stream())
+                .allMatch(self::sharesMachineWith);
     }
 
     /** Returns once one group has been asked, whether or not it answered. */
@@ -132,7 +150,8 @@ final class TokenKeyCheck {
     }
 
     boolean passed() {
-        return latest.passed.get();
+        Inquiry inquiry = latest;
+        return inquiry.passed.get() && inquiry.lease.holds();
     }
 
     /** For a node that a gateway asks in the store's place. */
@@ -140,16 +159,17 @@ final class TokenKeyCheck {
         return CompletableFuture.supplyAsync(() -> askGroup(question, PATIENCE), Thread::startVirtualThread);
     }
 
-    private void run(Inquiry inquiry, Peer self, KeyWatch own, ReplacedKeys replaced) {
+    private void run(Inquiry inquiry, Peer self, KeyWatch own, ReplacedKeys replaced, BooleanSupplier awaited) {
         for (int turn = 0; ; turn++) {
+            long askedAt = System.nanoTime();
+            boolean endless = awaited.getAsBoolean();
             Roster roster = rosters.get();
             Question question = new Question(turn % roster.shards(), own.prints(), replaced.undisputed());
             // A group that is down must not keep the others from being asked soon.
             int round = turn / roster.shards();
             Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);
             if (opinion == Opinion.SILENT && round > 0) {
-                List<Peer> pricing = roster.tier(Tier.PRICING);
-                opinion = ask(pricing.get((self.index() + round) % pricing.size()), question, PATIENCE.multipliedBy(2));
+                opinion = askThroughPricing(question, self.index() + round);
             }
             if (opinion == Opinion.ANOTHER) {
                 LOG.log(
@@ -162,17 +182,60 @@ final class TokenKeyCheck {
             if (opinion == Opinion.RETIRED) {
                 own.disown(question.keys().outgoing());
             }
+            boolean confirmed = opinion == Opinion.SAME || opinion == Opinion.RETIRED;
+            if (confirmed) {
+                inquiry.lease.grant(askedAt, endless);
+            }
             if (opinion != Opinion.SILENT) {
                 inquiry.passed.set(true);
             } else if (turn == 0) {
                 LOG.log(Level.WARNING, "refusing requests until two replicas of a store group confirm the token key");
             }
             inquiry.asked.complete(true);
-            if (opinion == Opinion.SAME || opinion == Opinion.RETIRED || !inquiry.equals(latest)) {
+            if (confirmed || !inquiry.equals(latest)) {
                 return;
             }
             LockSupport.parkNanos((passed() ? PAUSE_DURING_UPGRADE : PAUSE).toNanos());
         }
+    }
+
+    /** It never ends the process: the host may be only a step behind in a rotation, and a running node follows its files. */
+    private void renew(Inquiry inquiry, Peer self, KeyWatch own, ReplacedKeys replaced, BooleanSupplier awaited) {
+        TokenKeyLease lease = inquiry.lease;
+        boolean refused = false;
+        for (int silences = 0; inquiry.equals(latest); ) {
+            long askedAt = System.nanoTime();
+            boolean endless = awaited.getAsBoolean();
+            if (!endless && lease.isEndless()) {
+                lease.grant(askedAt, false);
+            }
+            if (!lease.isEndless()) {
+                int shards = rosters.get().shards();
+                Question question = new Question(silences % shards, own.prints(), replaced.undisputed());
+                Opinion opinion = askGroup(question, FIRST_PATIENCE);
+                if (opinion == Opinion.SILENT) {
+                    opinion = askThroughPricing(question, self.index() + silences / shards);
+                }
+                switch (opinion) {
+                    case SAME, RETIRED, CANNOT_TELL -> lease.grant(askedAt, endless);
+                    case ANOTHER -> lease.revoke();
+                    case SILENT -> silences++;
+                }
+                if (opinion == Opinion.ANOTHER && !refused) {
+                    LOG.log(
+                            Level.ERROR,
+                            "refusing requests: the hosts of store group " + question.group()
+                                    + " have another token.key; give this host their token.key files");
+                }
+                refused = opinion == Opinion.ANOTHER;
+            }
+            LockSupport.parkNanos(askedAt + RENEWAL.toNanos() - System.nanoTime());
+        }
+    }
+
+    private Opinion askThroughPricing(Question question, int turn) {
+        List<Peer> pricing = rosters.get().tier(Tier.PRICING);
+        return ask(pricing.get(turn % pricing.size()), question, PATIENCE.multipliedBy(2));
     }
 
     private Opinion askGroup(Question question, Duration patience) {

@@ -114,6 +114,43 @@ class RotationTest extends CommandTest {
     }
 
     @Test
+    void aSpareThatSleptThroughARotationJudgesNoTokenUntilItsHostHasTheKey() throws IOException {
+        Path a = dir.resolve("a");
+        Path b = dir.resolve("b");
+        Path topology = Files.writeString(dir.resolve("t.yaml"), """
+                {gateway: {nodes: 1, spare: 1}, pricing: 1, ledger: 1, store: 3, base_port: %d,
+                 hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway]}}}
+                """.formatted(freeBasePort()));
+        tallowpay("init", "--dir", a, "--topology", topology).ok();
+        copy(a, b);
+        upOnHosts("a", "b");
+        tallowpay("start", "--dir", b, "gateway-1").ok();
+        Cluster front = Cluster.open(a);
+        String old = front.token("shopper:ann", Duration.ofHours(1));
+        assertThat(statuses(front, old)).containsExactly("200", "200");
+        ProcessHandle spare = process(Cluster.open(b), "gateway-1");
+        Shell.run("kill", "-STOP", spare.pid()).ok();
+        try {
+            Files.writeString(a.resolve("token.key.next"), NEW_KEY);
+            tallowpay("rotate", "--dir", a, "token").ok();
+            tallowpay("rotate", "--dir", a, "token", "--retire").ok();
+        } finally {
+            Shell.run("kill", "-CONT", spare.pid()).ok();
+        }
+
+        Eventually.until(
+                "the spare to refuse",
+                () -> tallowpay("status", "--dir", a).out().contains("refusing=until two replicas"));
+
+        Files.writeString(b.resolve("token.key.next"), NEW_KEY);
+        tallowpay("rotate", "--dir", b, "token").ok();
+        tallowpay("rotate", "--dir", b, "token", "--retire").ok();
+        assertThat(statuses(front, front.token("shopper:ann", Duration.ofHours(1))))
+                .containsExactly("200", "200");
+        assertThat(statuses(front, old)).containsExactly("401", "401");
+    }
+
+    @Test
     void aGatewayWhoseHostMissedARetirementDoesNotTakeTheOldKey() throws IOException {
         initThreeHosts(1);
         upOnHosts("a", "b", "c");

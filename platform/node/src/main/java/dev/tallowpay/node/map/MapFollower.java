@@ -45,6 +45,7 @@ public final class MapFollower {
     private Placement moved = new Placement(1);
 
     private volatile int versionInUse;
+    private volatile boolean regular;
     private volatile byte[] newest;
     private volatile Runnable onReturn = () -> {};
 
@@ -58,6 +59,7 @@ public final class MapFollower {
         self = view.self();
         address = own.address();
         versionInUse = first.version();
+        regular = isRegularIn(first);
         newest = MapText.format(first).getBytes(UTF_8);
     }
 
@@ -81,6 +83,15 @@ public final class MapFollower {
 
     private boolean isArrivalIn(ClusterMap map) {
         return map.arrivals().stream().anyMatch(view::isOwn);
+    }
+
+    /** Whether the map in use has this node in service, and not as a spare. */
+    public boolean isRegular() {
+        return regular;
+    }
+
+    private boolean isRegularIn(ClusterMap map) {
+        return map.inForce().stream().anyMatch(node -> view.isOwn(node) && !node.spare());
     }
 
     /** The addresses in the map that this node cannot dial, for their names do not resolve here. */
@@ -207,6 +218,7 @@ public final class MapFollower {
                 .ifPresentOrElse(
                         roster -> rpc.loop().execute(() -> {
                             rpc.follow(roster);
+                            regular = isRegularIn(map);
                             if (map.version() > versionInUse + 1 && isArrivalIn(map)) {
                                 onReturn.run();
                             }

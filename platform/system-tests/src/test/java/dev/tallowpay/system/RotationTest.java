@@ -127,8 +127,11 @@ class RotationTest extends CommandTest {
         tallowpay("start", "--dir", b, "gateway-1").ok();
         Cluster front = Cluster.open(a);
         String old = front.token("shopper:ann", Duration.ofHours(1));
+        Cluster spares = Cluster.open(b);
+        Eventually.until(
+                "the spare to be ready", () -> spares.status().getFirst().state() == NodeStatus.State.READY);
         assertThat(statuses(front, old)).containsExactly("200", "200");
-        ProcessHandle spare = process(Cluster.open(b), "gateway-1");
+        ProcessHandle spare = process(spares, "gateway-1");
         Shell.run("kill", "-STOP", spare.pid()).ok();
         try {
             Files.writeString(a.resolve("token.key.next"), NEW_KEY);

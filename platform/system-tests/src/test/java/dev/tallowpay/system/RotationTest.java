@@ -142,8 +142,7 @@ class RotationTest extends CommandTest {
         }
 
         Eventually.until(
-                "the spare to refuse",
-                () -> tallowpay("status", "--dir", a).out().contains("refusing=until two replicas"));
+                "the spare to refuse", () -> spares.status().getFirst().facts().has("refusing"));
 
         Files.writeString(b.resolve("token.key.next"), NEW_KEY);
         tallowpay("rotate", "--dir", b, "token").ok();

@@ -6,6 +6,9 @@
 
 **Cause.** The store's hosts tell a starting gateway only whether its previous key is retired. They are not asked about its next one.
 
-**Still open; nothing was built.** Left to try: they also name a next key that they have replaced and do not hold. An operator may choose a retired key again, so the gateway must take it up once they hold it, or that rotation never finishes.
+**Still open.** An attempt was written, and dropped untested for lack of time. A replica answered `NEXT_RETIRED` for a next key that its host had replaced and did not hold. The gateway withheld that key unless two replicas had no objection, and asked again every second while it did.
+It changes how ordinary gateways start, so it needs all the rotation tests.
+
+Left to try: they also name a next key that they have replaced and do not hold. An operator may choose a retired key again, so the gateway must take it up once they hold it, or that rotation never finishes.
 
 **Test.** [The script](../harness/finds/ops-gateway-takes-stale-next-key/run). Its control holds.

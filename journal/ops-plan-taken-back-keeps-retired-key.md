@@ -15,4 +15,4 @@
 
 **Cost.** `apply` may take one more turn of 0.3 s. An arrival that skips a map refuses requests for one round trip to the store.
 
-**Limit.** Between waking and getting the map, the gateway [still judges tokens by its old key](ops-woken-arrival-takes-retired-key.md), though it is not in service. A spare that is frozen through a rotation is [neither waited for nor checked again](ops-rotate-skips-running-spare.md).
+**Limit.** Between waking and getting the map, the gateway [can still judge tokens by its old key](ops-woken-arrival-takes-retired-key.md), though it is not in service. A spare that is frozen through a rotation is not waited for, but [checks again](ops-rotate-skips-running-spare.md).

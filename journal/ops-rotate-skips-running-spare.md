@@ -8,6 +8,12 @@
 
 **Tried on paper.** Waiting for silent spares brings back [the rotation that cannot finish](backup-rotate-blocked-by-spare.md).
 
-**Still open; nothing was built.** Left to try: a spare repeats its `TokenKeyCheck`, and judges no token while its last answer is old. That must not end a healthy gateway whose host is only a step behind in a rotation.
+**Fix.** A gateway that is a spare, or not in service yet, repeats its `TokenKeyCheck` every second. A confirmation holds for 5 s from the question (`TokenKeyLease`), and without one it refuses with 503.
+Another key ends the lease but not the process, so the gateway serves again once its host has caught up. Once it is an ordinary gateway, the next confirmation holds for good. Ordinary gateways, and clusters whose gateways and store share a machine, ask no more than before.
 
-**Test.** [The script](../harness/finds/ops-rotate-skips-running-spare/run). Its control holds.
+**Test.** `RotationTest.aSpareThatSleptThroughARotationJudgesNoTokenUntilItsHostHasTheKey` failed before. Its first draft did not wait for the spare to be ready, and failed for that. [The script](../harness/finds/ops-rotate-skips-running-spare/run) holds, and so does its control.
+
+**Cost.** Three console questions a second from such a gateway, and a reading of the clock for each of its requests. When it hears no store group for 5 s, it refuses everything, and for a moment after a pause of that length.
+
+**Limits.** A lease that began just before the rotation may outlast a quick `--retire` by what is left of its 5 s. There is none while the replicas that answer are of 0.4.0.
+A spare that has the new key keeps the previous one until its own host retires it, as any gateway does.

@@ -121,6 +121,35 @@ public final class Conformity {
                 .collect(Collectors.toSet());
     }
 
+    /**
+     * Those of these replicas that are silent, or have missed a rotation of the token key. The gateways are asked too,
+     * since this folder may have missed it as well.
+     */
+    public List<Slot> withoutTokenKey(List<Slot> replicas) {
+        List<Slot> gateways = gatewayWitnesses();
+        Map<Slot, JsonNode> answers =
+                answers(Stream.concat(gateways.stream(), replicas.stream()).toList(), DISK_PATIENCE, "membership");
+        Set<String> lasting = gateways.stream()
+                .flatMap(gateway -> Stream.ofNullable(answers.get(gateway)))
+                .flatMap(answer -> tokenKeysIn(answer).stream()
+                        .filter(key ->
+                                !key.equals(answer.path(TOKEN_KEY + ".previous").asText())))
+                .collect(Collectors.toSet());
+        return replicas.stream()
+                .filter(replica -> {
+                    JsonNode theirs = answers.get(replica);
+                    return theirs == null || hasMissedRotation(replica, theirs, lasting);
+                })
+                .toList();
+    }
+
+    /** @param lasting the keys that gateways accept and are not about to retire; empty if none has answered */
+    private boolean hasMissedRotation(Slot replica, JsonNode theirs, Set<String> lasting) {
+        return speaksForTokenKey(replica, theirs)
+                && (wasSkipped(replica, theirs)
+                        || (!lasting.isEmpty() && tokenKeysIn(theirs).stream().noneMatch(lasting::contains)));
+    }
+
     /** One line for each host whose gateways have an old token key that this folder has retired. */
     public List<String> missedRetirements() {
         // No gateway speaks for its host: it may be down, or have started since and let go of the key.
@@ -234,10 +263,7 @@ public final class Conformity {
     private List<Finding> compare(Slot witness, JsonNode theirs) {
         List<Finding> findings =
                 new ArrayList<>(List.of(new Finding(witness, CERTIFICATES, ""), new Finding(witness, LINK_KEY, "")));
-        if (theirs.has(TOKEN_KEY)
-                && (witness.tier() == Tier.GATEWAY
-                        || !theirs.path(TOKEN_KEY + ".in_doubt").asBoolean())
-                && !tokenKeyInDoubt()) {
+        if (speaksForTokenKey(witness, theirs) && !tokenKeyInDoubt()) {
             findings.add(
                     tokenKeysFit(theirs)
                             ? new Finding(witness, TOKEN_KEY, "")
@@ -248,6 +274,12 @@ public final class Conformity {
             findings.add(new Finding(witness, name, value.equals(ours) ? "" : name + " " + value + ", not " + ours));
         });
         return findings;
+    }
+
+    private static boolean speaksForTokenKey(Slot witness, JsonNode theirs) {
+        return theirs.has(TOKEN_KEY)
+                && (witness.tier() == Tier.GATEWAY
+                        || !theirs.path(TOKEN_KEY + ".in_doubt").asBoolean());
     }
 
     private boolean wasSkipped(Slot witness, JsonNode theirs) {

@@ -1,12 +1,14 @@
 package dev.tallowpay.cluster.change;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Conformity;
 import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.Directory;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.node.map.ClusterMap;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.node.map.Posting.Stage;
+import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,13 +66,15 @@ final class Steps {
             List<Posting> behind = gatewaysBehind(map, census);
             directory.tell(behind.stream().map(cluster::slot).toList());
             Predicate<Posting> ready = node -> node.spare() || (census.ready(node) && !behind.contains(node));
-            Map<Posting, String> cutOff = new Routes(cluster, consoles)
-                    .lacking(map, due(map, ready).stream().filter(census::ready).toList());
-            if (!(list(due(map, ready.and(node -> !cutOff.containsKey(node))))
+            List<Posting> candidates =
+                    due(map, ready).stream().filter(census::ready).toList();
+            Map<Posting, String> cutOff = new Routes(cluster, consoles).lacking(map, candidates);
+            List<Posting> keyless = groupsWithoutTokenKey(map, candidates);
+            if (!(list(due(map, ready.and(node -> !cutOff.containsKey(node) && !keyless.contains(node))))
                     || dropLeavers(map)
                     || beginMove(map)
                     || awaited.isEmpty())) {
-                waitFor(awaited, census, behind, cutOff.values());
+                waitFor(awaited, census, behind, keyless, cutOff.values());
                 directory.refresh();
             }
         }
@@ -81,6 +85,28 @@ final class Steps {
         return map.arrivals().stream()
                 .filter(node -> node.tier() == Tier.GATEWAY && census.ready(node))
                 .filter(node -> census.facts(node).path("map").asInt() < map.version())
+                .toList();
+    }
+
+    /**
+     * The replicas that keep a new group from having two with the token key. A starting gateway takes any group's word for
+     * that key, and a rotation waits for no group whose plan was taken back.
+     */
+    private List<Posting> groupsWithoutTokenKey(ClusterMap map, List<Posting> candidates) {
+        List<Posting> added = candidates.stream()
+                .filter(node -> node.tier() == Tier.STORE && map.inForce(node).isEmpty())
+                .toList();
+        if (added.isEmpty()) {
+            return List.of();
+        }
+        List<Slot> lacking = new Conformity(cluster)
+                .withoutTokenKey(added.stream().map(cluster::slot).toList());
+        return lacking.stream()
+                .filter(replica -> lacking.stream()
+                                .filter(other -> other.group() == replica.group())
+                                .count()
+                        > Roster.REPLICAS / 2)
+                .map(Slot::posting)
                 .toList();
     }
 
@@ -173,12 +199,21 @@ final class Steps {
         return others.stream().allMatch(new Census(cluster, consoles, others)::ready);
     }
 
-    private void waitFor(List<Posting> awaited, Census census, List<Posting> behind, Collection<String> missingRoutes) {
-        List<String> obstacles = Stream.concat(
+    private void waitFor(
+            List<Posting> awaited,
+            Census census,
+            List<Posting> behind,
+            List<Posting> keyless,
+            Collection<String> missingRoutes) {
+        List<String> obstacles = Stream.of(
                         awaited.stream()
                                 .filter(node -> !census.ready(node) || behind.contains(node))
                                 .map(census::describe),
+                        keyless.stream()
+                                .map(node -> "%s on %s (has not confirmed the token key)"
+                                        .formatted(node.name(), node.host())),
                         missingRoutes.stream().sorted())
+                .flatMap(lines -> lines)
                 .toList();
         if (census.copying()) {
             patience.renew();
@@ -189,6 +224,9 @@ final class Steps {
                     () -> Census.ofStores(cluster)
                             .remedy(cluster.dir())
                             .orElse((missingRoutes.isEmpty() ? "" : "Check the firewalls and the hosts' names. ")
+                                    + (keyless.isEmpty()
+                                            ? ""
+                                            : "Where the token key is not confirmed, run 'down' and copy the token.key files of a gateway's host there. ")
                                     + "Run 'apply' on every host; it goes on from here."));
         }
     }

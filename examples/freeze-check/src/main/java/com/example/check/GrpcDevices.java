@@ -48,9 +48,9 @@ final class GrpcDevices implements Devices {
     }
 
     static Devices start(Chain chain) throws IOException {
-        String ledger = chain.add("com.example.shop.Ledger", Tap.Protocol.HTTP_2, "%d");
-        String pricing = chain.add("com.example.shop.Pricing", Tap.Protocol.HTTP_2, "%d", ledger);
-        return new GrpcDevices(chain.add("com.example.shop.Orders", Tap.Protocol.HTTP_2, "%d", pricing));
+        String ledger = chain.add("com.example.shop.Ledger", Tap.Protocol.HTTP_2, "%s");
+        String pricing = chain.add("com.example.shop.Pricing", Tap.Protocol.HTTP_2, "%s", ledger);
+        return new GrpcDevices(chain.add("com.example.shop.Orders", Tap.Protocol.HTTP_2, "%s", pricing));
     }
 
     @Override

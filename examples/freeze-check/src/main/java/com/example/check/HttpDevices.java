@@ -29,11 +29,11 @@ final class HttpDevices implements Devices {
     }
 
     static Devices start(Chain chain) throws IOException {
-        String stock = chain.add("com.example.stock.Stock", Tap.Protocol.HTTP_1, "--server.port=%d");
+        String stock = chain.add("com.example.stock.Stock", Tap.Protocol.HTTP_1, "--server.port=%s");
         return new HttpDevices(chain.add(
                 "com.example.storefront.Storefront",
                 Tap.Protocol.HTTP_1,
-                "--server.port=%d",
+                "--server.port=%s",
                 "--stock.url=http://" + stock));
     }
 

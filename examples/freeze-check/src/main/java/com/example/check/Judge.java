@@ -43,12 +43,12 @@ record Judge(Timeline timeline, Events organic, Events prompt, Events answered) 
         System.out.println("seconds from the freeze, organic, answered promptly, attempts at " + attempts.keySet());
         for (long from = timeline.steady; from - timeline.end < 0; from += SECOND) {
             System.out.printf(
-                    "%4d%6d%6d",
+                    "%4s%6s%6s",
                     (from - timeline.frozen) / SECOND,
                     organic.between(from, from + SECOND),
                     prompt.between(from, from + SECOND));
             for (Events sent : attempts.values()) {
-                System.out.printf("%6d", sent.between(from, from + SECOND));
+                System.out.printf("%6s", sent.between(from, from + SECOND));
             }
             System.out.println();
         }

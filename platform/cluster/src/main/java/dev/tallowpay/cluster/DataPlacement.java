@@ -24,7 +24,7 @@ final class DataPlacement {
                 : recorded(folder, layout).size();
         if (shards != next.shards()) {
             throw new InputException(
-                    "the data in %s is in %d shards and cannot be moved to %d while it is stopped; keep %d store nodes, and add groups with 'apply' once it is up"
+                    "the data in %s is in %s shards and cannot be moved to %s while it is stopped; keep %s store nodes, and add groups with 'apply' once it is up"
                             .formatted(folder.dir(), shards, next.shards(), shards * Roster.REPLICAS));
         }
         if (!current.hasShapeOf(next) && !layout.map().arrivals().isEmpty()) {
@@ -33,7 +33,7 @@ final class DataPlacement {
         }
         if (mayHaveData(folder, layout) && current.openingCredit() != next.openingCredit()) {
             throw new InputException(
-                    "the data in %s was written with opening_credit %d; another would change every balance that has not moved yet"
+                    "the data in %s was written with opening_credit %s; another would change every balance that has not moved yet"
                             .formatted(folder.dir(), current.openingCredit()));
         }
     }
@@ -50,7 +50,7 @@ final class DataPlacement {
                             .count()
                     > 1) {
                 throw new InputException(
-                        "store group %d would move from %s to %s, and lose the majority that has its data; move one replica at a time, with an 'up' after each, or use 'apply' while it runs"
+                        "store group %s would move from %s to %s, and lose the majority that has its data; move one replica at a time, with an 'up' after each, or use 'apply' while it runs"
                                 .formatted(group, before, after));
             }
         }

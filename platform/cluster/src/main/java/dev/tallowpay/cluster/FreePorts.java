@@ -58,7 +58,7 @@ public final class FreePorts implements AutoCloseable {
                 new ServerSocket(port, 1, InetAddress.getByName(address)).close();
             } catch (IOException e) {
                 throw new InputException(
-                        "%s could not listen on port %d of %s: %s. If this machine is one of several, name it with --host"
+                        "%s could not listen on port %s of %s: %s. If this machine is one of several, name it with --host"
                                 .formatted(slot.name(), port, address, e.getMessage()));
             }
         }

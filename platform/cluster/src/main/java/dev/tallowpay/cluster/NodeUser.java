@@ -30,8 +30,8 @@ public final class NodeUser {
     public void require() {
         other().ifPresent(uid -> {
             throw new InputException(
-                    ("the nodes of %1$s were started by user %2$d, who could not read what root writes."
-                                    + " Run this as that user: sudo -u '#%2$d'. To run the nodes as root from now on: chown -R root %1$s")
+                    ("the nodes of %1$s were started by user %2$s, who could not read what root writes."
+                                    + " Run this as that user: sudo -u '#%2$s'. To run the nodes as root from now on: chown -R root %1$s")
                             .formatted(folder.dir(), uid));
         });
     }

@@ -49,7 +49,7 @@ public final class Planner {
         int stores = map.inForce(Tier.STORE).size();
         if (topology.tier(Tier.STORE).slots() < stores) {
             throw new InputException(
-                    "the store has %d groups, and groups can only be added; keep at least %d store nodes"
+                    "the store has %s groups, and groups can only be added; keep at least %s store nodes"
                             .formatted(stores / Roster.REPLICAS, stores));
         }
         List<Machine> machines = machines(topology);

@@ -29,7 +29,7 @@ final class PortNumbers {
     static List<Posting> movedTo(ClusterMap map, int basePort) {
         int by = basePort - base(map);
         if (used(map).last() + by > HIGHEST) {
-            throw new InputException("base_port %d is too high: the nodes' ports would reach %d"
+            throw new InputException("base_port %s is too high: the nodes' ports would reach %s"
                     .formatted(basePort, used(map).last() + by));
         }
         return map.postings().stream()

@@ -144,7 +144,7 @@ public final class Seeding implements AutoCloseable {
             host.ifPresent(cluster::onHost);
             Topology topology = cluster.topology();
             if (topology.shards() != blueprint.shards() || topology.openingCredit() != blueprint.openingCredit()) {
-                throw new InputException("the backup needs a topology with %d store groups and opening_credit %d"
+                throw new InputException("the backup needs a topology with %s store groups and opening_credit %s"
                         .formatted(blueprint.shards(), blueprint.openingCredit()));
             }
         } else if (host.isPresent()) {

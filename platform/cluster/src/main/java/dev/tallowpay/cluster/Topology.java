@@ -79,7 +79,7 @@ public record Topology(
         List<Host> own = new ArrayList<>();
         for (Tier tier : Tier.values()) {
             for (int index = 0; index < tier(tier).slots(); index++) {
-                String address = "127.%d.%d.%d".formatted(1 + tier.ordinal(), index / 250, 1 + index % 250);
+                String address = "127.%s.%s.%s".formatted(1 + tier.ordinal(), index / 250, 1 + index % 250);
                 own.add(new Host(tier.label() + "-" + index, address, Set.of(tier)));
             }
         }

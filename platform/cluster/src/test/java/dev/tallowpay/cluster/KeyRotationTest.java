@@ -144,7 +144,7 @@ class KeyRotationTest {
         String shape = "{gateway: 1, pricing: 1, ledger: 1, store: %d, hosts: {a: 127.0.0.2%s}}";
         Cluster a = Cluster.init(dir, topology(shape.formatted(3, ""))).onHost("a");
         String others = Stream.of(3, 4, 5)
-                .map(n -> ", h%1$d: {address: 127.0.0.%1$d, tiers: [store]}".formatted(n))
+                .map(n -> ", h%1$s: {address: 127.0.0.%1$s, tiers: [store]}".formatted(n))
                 .collect(Collectors.joining());
         Topology larger = topology(shape.formatted(6, others));
         try (FreePorts ports = new FreePorts(larger)) {

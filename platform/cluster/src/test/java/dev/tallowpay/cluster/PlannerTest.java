@@ -125,7 +125,7 @@ class PlannerTest {
                     stores,
                     numbers.stream()
                             .limit(3 + random.nextInt(5))
-                            .map(n -> "h%d: 10.0.0.%d".formatted(n, n))
+                            .map(n -> "h%s: 10.0.0.%s".formatted(n, n))
                             .collect(Collectors.joining(", ")));
             map = plan(map, topology);
             assertThat(plan(map, topology)).isSameAs(map);
@@ -151,7 +151,7 @@ class PlannerTest {
     }
 
     private Topology topology(int stateless, int stores, String hosts) throws IOException {
-        String text = "{gateway: %1$d, pricing: %1$d, ledger: %1$d, store: %2$d, base_port: 20000, hosts: {%3$s}}"
+        String text = "{gateway: %1$s, pricing: %1$s, ledger: %1$s, store: %2$s, base_port: 20000, hosts: {%3$s}}"
                 .formatted(stateless, stores, hosts);
         return Topology.load(Files.writeString(dir.resolve("t.yaml"), text).toString());
     }

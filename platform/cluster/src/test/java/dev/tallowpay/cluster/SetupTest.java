@@ -294,7 +294,7 @@ class SetupTest {
 
     private static String stores(String... names) {
         return Stream.of(names)
-                .map(name -> "%s: {address: 127.0.1.%d, tiers: [store]}".formatted(name, (int) name.charAt(0)))
+                .map(name -> "%s: {address: 127.0.1.%s, tiers: [store]}".formatted(name, (int) name.charAt(0)))
                 .collect(Collectors.joining(", "));
     }
 

@@ -85,7 +85,7 @@ public record RotatingKey(Path current) {
     private static byte[] read(Path file) throws IOException {
         byte[] key = Files.readAllBytes(file);
         if (key.length < MIN_BYTES) {
-            throw new IOException("%s has %d bytes, and a key needs %d".formatted(file, key.length, MIN_BYTES));
+            throw new IOException("%s has %s bytes, and a key needs %s".formatted(file, key.length, MIN_BYTES));
         }
         return key;
     }

@@ -16,7 +16,7 @@ class AutogroupTest {
             int session, int niceness, String written, @TempDir Path process) throws IOException {
         Files.writeString(
                 process.resolve("stat"),
-                "4711 (a (b) c) S 1 4711 %d 0 -1 4194304 90 0 0 0 7 3 0 0 25 %d 14 0 9000\n"
+                "4711 (a (b) c) S 1 4711 %s 0 -1 4194304 90 0 0 0 7 3 0 0 25 %s 14 0 9000\n"
                         .formatted(session, niceness));
         Path group = Files.createFile(process.resolve("autogroup"));
 

@@ -99,7 +99,7 @@ class ApplyTest extends CommandTest {
     private Path shape(int gateways, int pricing, int ledgers, int stores) throws IOException {
         return Files.writeString(
                 dir.resolve("t.yaml"),
-                "{gateway: %d, pricing: %d, ledger: %d, store: %d, opening_credit: 100000000}"
+                "{gateway: %s, pricing: %s, ledger: %s, store: %s, opening_credit: 100000000}"
                         .formatted(gateways, pricing, ledgers, stores));
     }
 }

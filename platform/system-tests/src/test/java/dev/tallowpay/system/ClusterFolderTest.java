@@ -280,7 +280,7 @@ class ClusterFolderTest extends CommandTest {
     @Test
     void aHostThatHasSeenTheClusterServeKeepsAnEarlyCopyFromFoundingItAgain() throws IOException {
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %s, hosts: {
                   app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """.formatted(freeBasePort()));
         Cluster.init(dir.resolve("app"), Topology.load(topology.toString()));

@@ -62,7 +62,7 @@ class CommandLineTest extends CommandTest {
     void upWaitsUntilEveryOneOfManyShardsTakesWrites() throws IOException {
         int shards = 10;
         Path topology = Files.writeString(
-                dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: %d}".formatted(3 * shards));
+                dir.resolve("t.yaml"), "{gateway: 1, pricing: 1, ledger: 1, store: %s}".formatted(3 * shards));
 
         tallowpay("up", "--dir", dir.resolve("d"), "--topology", topology).ok();
 
@@ -77,7 +77,7 @@ class CommandLineTest extends CommandTest {
     @Test
     void upWaitsForAWayToTheStoreEvenWhenAllItsOwnNodesAreReady() throws Exception {
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %s, hosts: {
                   a: {address: 127.0.0.2, tiers: [gateway, pricing, store]}, b: {address: 127.0.0.3, tiers: [ledger]}}}
                 """.formatted(freeBasePort()));
         tallowpay("init", "--dir", dir.resolve("a"), "--topology", topology).ok();
@@ -113,7 +113,7 @@ class CommandLineTest extends CommandTest {
     @Test
     void eachHostStartsItsShareFromACopyOfTheFolder() throws IOException {
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 2, ledger: 1, store: 3, tls: true, hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %d}
+                {gateway: 1, pricing: 2, ledger: 1, store: 3, tls: true, hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %s}
                 """.formatted(freeBasePort()));
         assertThat(tallowpay("up", "--dir", dir.resolve("a"), "--topology", topology, "--host", "a")
                         .err())

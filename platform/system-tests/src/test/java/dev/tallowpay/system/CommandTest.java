@@ -55,8 +55,8 @@ abstract class CommandTest {
     /** Makes the folders a, b and c for three hosts with TLS and two gateways. */
     void initThreeHosts(int shards) throws IOException {
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 2, pricing: 2, ledger: 2, store: %d, tls: true, opening_credit: 100000000,
-                 hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %d}
+                {gateway: 2, pricing: 2, ledger: 2, store: %s, tls: true, opening_credit: 100000000,
+                 hosts: {a: 127.0.0.2, b: 127.0.0.3, c: 127.0.0.4}, base_port: %s}
                 """.formatted(3 * shards, freeBasePort()));
         tallowpay("init", "--dir", dir.resolve("a"), "--topology", topology).ok();
         copy(dir.resolve("a"), dir.resolve("b"));

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -104,7 +105,7 @@ final class EndpointBenchmark {
         for (boolean large : new boolean[] {false, true}) {
             TallowpayClient merchant = large ? largeMerchant : smallMerchant;
             long count = large ? orders : 10;
-            String input = String.format("%,d orders", count);
+            String input = String.format(Locale.ROOT, "%,d orders", count);
             time("account", input, merchant::account, account -> account.balance() == 100 * count);
             time("orders, page of 10", input, () -> merchant.orders(cursor(count, 10), 10), page -> full(page, 10));
             time(
@@ -113,7 +114,7 @@ final class EndpointBenchmark {
                     () -> merchant.events(cursor(count, 10), 10),
                     page -> page.events().size() == 10);
         }
-        String input = String.format("%,d orders", orders);
+        String input = String.format(Locale.ROOT, "%,d orders", orders);
         time(
                 "orders, page of 500",
                 input,
@@ -194,6 +195,7 @@ final class EndpointBenchmark {
             long[] cpu = cpuNanos();
             long count = micros.getTotalCount();
             row = String.format(
+                    Locale.ROOT,
                     "| %s | %s | %.1f | %.1f | %,.0f | %s | %d |",
                     request,
                     input,

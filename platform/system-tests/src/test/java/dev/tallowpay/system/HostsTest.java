@@ -19,7 +19,7 @@ class HostsTest extends CommandTest {
     void aHostThatIsGivenItsDnsNameAppliesThatItself() throws IOException {
         Path d = dir.resolve("d");
         String shape = """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %s, hosts: {
                   app: {address: ADDRESS, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """.formatted(freeBasePort());
         Path before = Files.writeString(dir.resolve("before.yaml"), shape.replace("ADDRESS", "127.0.0.1"));

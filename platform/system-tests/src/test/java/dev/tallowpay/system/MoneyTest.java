@@ -45,6 +45,6 @@ class MoneyTest {
 
     private static Answer refund(TestCluster cluster, String key, String order, long amount) {
         return cluster.write(
-                MERCHANT, "POST /v1/refunds", key, "{\"order_id\": \"%s\", \"amount\": %d}".formatted(order, amount));
+                MERCHANT, "POST /v1/refunds", key, "{\"order_id\": \"%s\", \"amount\": %s}".formatted(order, amount));
     }
 }

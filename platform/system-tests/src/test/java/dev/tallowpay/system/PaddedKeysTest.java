@@ -115,7 +115,7 @@ class PaddedKeysTest {
 
     private static TestCluster.Answer checkout(TestCluster cluster, String key, int total) {
         return cluster.write(ANN, "POST /v1/checkouts", key, """
-                {"merchant": "m1", "items": [{"sku": "a", "quantity": 1}], "expected_total": %d}""".formatted(total));
+                {"merchant": "m1", "items": [{"sku": "a", "quantity": 1}], "expected_total": %s}""".formatted(total));
     }
 
     private static TestCluster upOnSample(Path dir, String name) throws IOException {

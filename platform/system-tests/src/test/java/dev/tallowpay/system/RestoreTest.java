@@ -331,7 +331,7 @@ class RestoreTest extends CommandTest {
     void aFolderThatWasRestoredForAHostWithoutReplicasBeginsNoShard() throws IOException {
         Path app = dir.resolve("app");
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 6, opening_credit: %d, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 6, opening_credit: %s, base_port: %s, hosts: {
                   app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """.formatted(SAMPLE_CREDIT, freeBasePort()));
         tallowpay("init", "--dir", app, "--topology", topology).ok();

@@ -95,7 +95,7 @@ class RotationTest extends CommandTest {
         Path a = dir.resolve("a");
         Path b = dir.resolve("b");
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: {nodes: 1, spare: 1}, pricing: 2, ledger: 1, store: 3, base_port: %d,
+                {gateway: {nodes: 1, spare: 1}, pricing: 2, ledger: 1, store: 3, base_port: %s,
                  hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway, pricing]}}}
                 """.formatted(freeBasePort()));
         tallowpay("init", "--dir", a, "--topology", topology).ok();
@@ -118,7 +118,7 @@ class RotationTest extends CommandTest {
         Path a = dir.resolve("a");
         Path b = dir.resolve("b");
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: {nodes: 1, spare: 1}, pricing: 1, ledger: 1, store: 3, base_port: %d,
+                {gateway: {nodes: 1, spare: 1}, pricing: 1, ledger: 1, store: 3, base_port: %s,
                  hosts: {a: 127.0.0.2, b: {address: 127.0.0.3, tiers: [gateway]}}}
                 """.formatted(freeBasePort()));
         tallowpay("init", "--dir", a, "--topology", topology).ok();
@@ -290,7 +290,7 @@ class RotationTest extends CommandTest {
         Path app = dir.resolve("app");
         Path db = dir.resolve("db");
         Path topology = Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %s, hosts: {
                   app: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, db: {address: 127.0.0.3, tiers: [store]}}}
                 """.formatted(freeBasePort()));
         tallowpay("init", "--dir", app, "--topology", topology).ok();

@@ -32,7 +32,7 @@ final class Shoppers implements AutoCloseable {
 
         Answer attempt(TestCluster cluster, Slot gateway) {
             return cluster.attempt(gateway, shopper(), "POST /v1/checkouts", key(), """
-                    {"merchant": "m%d", "items": [{"sku": "tea", "quantity": 1}], "expected_total": 1}""".formatted(number % MERCHANTS));
+                    {"merchant": "m%s", "items": [{"sku": "tea", "quantity": 1}], "expected_total": 1}""".formatted(number % MERCHANTS));
         }
 
         Answer settle(TestCluster cluster) {

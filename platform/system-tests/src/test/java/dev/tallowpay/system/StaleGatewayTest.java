@@ -49,7 +49,7 @@ class StaleGatewayTest extends CommandTest {
 
     private Path topology(int port, String pricingHost) throws IOException {
         return Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %d, hosts: {
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, tls: false, base_port: %s, hosts: {
                   a: {address: 127.0.0.2, tiers: [ledger, store]}, g: {address: 127.0.0.3, tiers: [gateway]},
                   %s, tiers: [pricing]}}}
                 """.formatted(port, pricingHost));

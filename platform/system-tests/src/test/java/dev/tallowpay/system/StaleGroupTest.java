@@ -79,11 +79,11 @@ class StaleGroupTest extends CommandTest {
     /** Host a has every tier, and each of the others one replica. */
     private Path shape(int port, String... others) throws IOException {
         String hosts = List.of(others).stream()
-                .map(host -> "%s: {address: 127.0.0.%d, tiers: [store]}".formatted(host, host.charAt(0) - 'a' + 2))
+                .map(host -> "%s: {address: 127.0.0.%s, tiers: [store]}".formatted(host, host.charAt(0) - 'a' + 2))
                 .collect(Collectors.joining(", "));
         return Files.writeString(
                 dir.resolve(others.length + ".yaml"),
-                "{gateway: 1, pricing: 1, ledger: 1, store: %d, base_port: %d, hosts: {a: 127.0.0.2, %s}}"
+                "{gateway: 1, pricing: 1, ledger: 1, store: %s, base_port: %s, hosts: {a: 127.0.0.2, %s}}"
                         .formatted(others.length + 1, port, hosts));
     }
 }

@@ -181,7 +181,7 @@ class StoreHostTest extends CommandTest {
 
     private Path storeAt(String address) throws IOException {
         return Files.writeString(dir.resolve("t.yaml"), """
-                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %d,
+                {gateway: 1, pricing: 1, ledger: 1, store: 3, base_port: %s,
                  hosts: {g: {address: 127.0.0.2, tiers: [gateway, pricing, ledger]}, s: {address: %s, tiers: [store]}}}
                 """.formatted(basePort, address));
     }

@@ -55,7 +55,7 @@ final class Autoscaler {
         int desired = Math.clamp((long) Math.ceil(signal / target - TOLERANCE), 1, slots.size());
         if (Math.abs(signal / target / nodes - 1) > TOLERANCE && desired != nodes) {
             moves.incrementAndGet();
-            notes.accept("autoscaler: %s goes from %d to %d nodes".formatted(tier.label(), nodes, desired));
+            notes.accept("autoscaler: %s goes from %s to %s nodes".formatted(tier.label(), nodes, desired));
             fleet.resize(slots.subList(0, desired), slots.subList(desired, slots.size()));
         }
     }

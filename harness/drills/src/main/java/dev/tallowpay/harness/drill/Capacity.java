@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -64,10 +65,13 @@ public final class Capacity {
             if (!found.held().held()) {
                 throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
             }
-            notes.accept("capacity is %,.0f requests/s".formatted(found.held().offeredPerS()));
+            notes.accept(String.format(
+                    Locale.ROOT, "capacity is %,.0f requests/s", found.held().offeredPerS()));
             if (found.forDrillsPerS() > found.held().offeredPerS()) {
-                notes.accept("that is far below what the cluster served; is the machine busy? Using %,.0f"
-                        .formatted(found.forDrillsPerS()));
+                notes.accept(String.format(
+                        Locale.ROOT,
+                        "that is far below what the cluster served; is the machine busy? Using %,.0f",
+                        found.forDrillsPerS()));
             }
             return Math.round(found.forDrillsPerS());
         } finally {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
@@ -86,15 +87,16 @@ final class JointTrials implements CapacitySearch.Trials {
         costs.put(trial, cost);
         cores = (int) counts[1];
         trials.add(trial);
-        notes.accept("%,9.0f/s for %5s %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s"
-                .formatted(
-                        perSecond,
-                        untilLost ? "up to" : "",
-                        length.toMillis() / 1e3,
-                        100 * trial.goodShare(),
-                        trial.p99Ms(),
-                        cost.servers(),
-                        trial.held() ? "held" : trial.generatorLagged() ? "the generator lagged" : "not held"));
+        notes.accept(String.format(
+                Locale.ROOT,
+                "%,9.0f/s for %5s %4.1f s: %7.3f%% good, p99 %6.1f ms, %5.0f CPU-us a request, %s",
+                perSecond,
+                untilLost ? "up to" : "",
+                length.toMillis() / 1e3,
+                100 * trial.goodShare(),
+                trial.p99Ms(),
+                cost.servers(),
+                trial.held() ? "held" : trial.generatorLagged() ? "the generator lagged" : "not held"));
         return trial;
     }
 

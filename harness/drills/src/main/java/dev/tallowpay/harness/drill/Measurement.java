@@ -3,6 +3,7 @@ package dev.tallowpay.harness.drill;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tallowpay.harness.load.Trial;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -41,14 +42,21 @@ public record Measurement(
 
     /** As text for a terminal. */
     public String summary() {
-        StringBuilder text = new StringBuilder(
-                "Capacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f"
-                        .formatted(held.offeredPerS(), cores, held.p50Ms(), held.p99Ms(), serverCpuUsPerRequest));
-        cpuUsPerRequestByTier.forEach((tier, micros) -> text.append(", %s %.1f".formatted(tier, micros)));
-        return text.append("%nThe generator: %.1f CPU-us a request, on %s"
-                        .formatted(
-                                generatorCpuUsPerRequest,
-                                generatorCores == 0 ? "shared cores" : generatorCores + " of those cores"))
+        StringBuilder text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "Capacity: %,.0f requests/s on %d cores, p50 %.1f ms, p99 %.1f ms%nCPU-us a request: %.1f",
+                held.offeredPerS(),
+                cores,
+                held.p50Ms(),
+                held.p99Ms(),
+                serverCpuUsPerRequest));
+        cpuUsPerRequestByTier.forEach(
+                (tier, micros) -> text.append(String.format(Locale.ROOT, ", %s %.1f", tier, micros)));
+        return text.append(String.format(
+                        Locale.ROOT,
+                        "%nThe generator: %.1f CPU-us a request, on %s",
+                        generatorCpuUsPerRequest,
+                        generatorCores == 0 ? "shared cores" : generatorCores + " of those cores"))
                 .toString();
     }
 }

@@ -2,6 +2,7 @@ package dev.tallowpay.harness.drill;
 
 import dev.tallowpay.harness.load.Progress;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,14 +27,15 @@ final class ProgressLine {
         double nowS = (System.nanoTime() - zeroNanos) / 1e9;
         double spanS = nowS - lastS;
         if (spanS > PERIOD.toSeconds() / 2.0) {
-            out.accept("%6.1f s  organic %,8.0f/s   attempts %,8.0f/s   good %,8.0f/s   p50 %4.0f ms   p99 %4.0f ms"
-                    .formatted(
-                            nowS,
-                            (now.organic() - last.organic()) / spanS,
-                            (now.attempts() - last.attempts()) / spanS,
-                            (now.good() - last.good()) / spanS,
-                            now.latencyMsSince(last, 50),
-                            now.latencyMsSince(last, 99)));
+            out.accept(String.format(
+                    Locale.ROOT,
+                    "%6.1f s  organic %,8.0f/s   attempts %,8.0f/s   good %,8.0f/s   p50 %4.0f ms   p99 %4.0f ms",
+                    nowS,
+                    (now.organic() - last.organic()) / spanS,
+                    (now.attempts() - last.attempts()) / spanS,
+                    (now.good() - last.good()) / spanS,
+                    now.latencyMsSince(last, 50),
+                    now.latencyMsSince(last, 99)));
         }
         last = now;
         lastS = nowS;

@@ -99,11 +99,11 @@ final class Rendezvous implements AutoCloseable {
         }
         if (placing.part().index() < speakers) {
             awaitClosed(
-                    "POST /v1/keys/%s-%d/close".formatted(point, placing.part().index()), "X-Request-Id", words);
+                    "POST /v1/keys/%s-%s/close".formatted(point, placing.part().index()), "X-Request-Id", words);
         }
         List<String> said = new ArrayList<>();
         for (int part = 0; part < speakers; part++) {
-            said.add(awaitClosed("GET /v1/keys/%s-%d".formatted(point, part)));
+            said.add(awaitClosed("GET /v1/keys/%s-%s".formatted(point, part)));
         }
         return said;
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
@@ -78,14 +79,14 @@ final class Resources {
             if (samples.size() > 1 && cpuS[i] > 0) {
                 Sample first = samples.getFirst();
                 Sample last = samples.getLast();
-                notes.accept(
-                        "%s used %.1f cores; its memory was %,.0f MiB at the start, %,.0f halfway and %,.0f at the end"
-                                .formatted(
-                                        tier.label(),
-                                        (last.cpuS()[i] - first.cpuS()[i]) / (last.atS() - first.atS()),
-                                        first.memoryMib()[i],
-                                        samples.get(samples.size() / 2).memoryMib()[i],
-                                        last.memoryMib()[i]));
+                notes.accept(String.format(
+                        Locale.ROOT,
+                        "%s used %.1f cores; its memory was %,.0f MiB at the start, %,.0f halfway and %,.0f at the end",
+                        tier.label(),
+                        (last.cpuS()[i] - first.cpuS()[i]) / (last.atS() - first.atS()),
+                        first.memoryMib()[i],
+                        samples.get(samples.size() / 2).memoryMib()[i],
+                        last.memoryMib()[i]));
             }
         }
     }

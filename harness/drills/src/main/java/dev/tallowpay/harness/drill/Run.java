@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -96,7 +97,7 @@ final class Run {
         Instant start = start(others);
         long zeroNanos = stage.clock().toMonotonic(HarnessClock.nanosAt(start));
         Consumer<String> note = text -> {
-            String line = "%6.1f s  %s".formatted((System.nanoTime() - zeroNanos) / 1e9, text);
+            String line = String.format(Locale.ROOT, "%6.1f s  %s", (System.nanoTime() - zeroNanos) / 1e9, text);
             notes.add(line.strip());
             progress.accept(line);
         };
@@ -175,7 +176,7 @@ final class Run {
             throw new IOException(
                     "the cluster was ready only at %s, too late to start at %s".formatted(Instant.now(), start));
         }
-        progress.accept("warming up for %d s, until %s, then running for %d s"
+        progress.accept("warming up for %s s, until %s, then running for %s s"
                 .formatted(
                         warmUp.toSeconds(),
                         start.truncatedTo(ChronoUnit.SECONDS),

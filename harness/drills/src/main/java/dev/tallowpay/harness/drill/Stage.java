@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -82,7 +83,8 @@ final class Stage implements AutoCloseable {
                                 .collect(joining(", ")),
                         policy.label()));
         fleet.cluster().up();
-        notes.accept("the cluster took writes after %.1f s".formatted((System.nanoTime() - began) / 1e9));
+        notes.accept(
+                String.format(Locale.ROOT, "the cluster took writes after %.1f s", (System.nanoTime() - began) / 1e9));
     }
 
     /** @param loadParts how many machines share the workload */

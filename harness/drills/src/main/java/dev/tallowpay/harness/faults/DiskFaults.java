@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -70,7 +71,7 @@ final class DiskFaults {
             for (Slot node : nodes) {
                 lostBytes += UnsyncedWrites.drop(shim.undoFolder(node.name()), dataDir(node), random);
             }
-            return ", %,d unsynced bytes lost".formatted(lostBytes);
+            return String.format(Locale.ROOT, ", %,d unsynced bytes lost", lostBytes);
         });
         return recorded ? crash : new Evidence(false, "the shim was not loaded, so no write could be undone");
     }

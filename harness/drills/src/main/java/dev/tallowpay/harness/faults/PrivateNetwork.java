@@ -63,7 +63,7 @@ public final class PrivateNetwork {
         Files.writeString(SETTINGS.resolve("ipv4/conf/all/rp_filter"), "0");
         // The rule for local addresses comes first by default, and would win over every detour.
         ip(List.of(
-                "link set lo up", "rule add pref %d lookup local".formatted(LOCAL_RULE_PRIORITY), "rule del pref 0"));
+                "link set lo up", "rule add pref %s lookup local".formatted(LOCAL_RULE_PRIORITY), "rule del pref 0"));
         return new PrivateNetwork();
     }
 
@@ -112,15 +112,15 @@ public final class PrivateNetwork {
 
     private static Detour divert(List<Way> ways, int firstTable, String device)
             throws IOException, InterruptedException {
-        List<String> routes = new ArrayList<>(List.of("link set %s mtu %d up".formatted(device, PacketRelay.MTU)));
+        List<String> routes = new ArrayList<>(List.of("link set %s mtu %s up".formatted(device, PacketRelay.MTU)));
         List<String> rules = new ArrayList<>();
         for (int i = 0; i < ways.size(); i++) {
             int table = firstTable + i;
-            ways.get(i).to().forEach(to -> routes.add("route add %s dev %s table %d".formatted(to, device, table)));
+            ways.get(i).to().forEach(to -> routes.add("route add %s dev %s table %s".formatted(to, device, table)));
             // `iif lo` matches only packets that start here, so a relayed one is not diverted again.
             ways.get(i)
                     .from()
-                    .forEach(from -> rules.add("pref %d iif lo from %s lookup %d".formatted(table, from, table)));
+                    .forEach(from -> rules.add("pref %s iif lo from %s lookup %s".formatted(table, from, table)));
         }
         rules.forEach(rule -> routes.add("rule add " + rule));
         ip(routes);

@@ -148,7 +148,7 @@ public final class Timeline {
 
     private static String names(List<Slot> nodes) {
         String some = nodes.stream().limit(6).map(Slot::name).collect(Collectors.joining(", "));
-        return nodes.size() > 6 ? "%s and %d more".formatted(some, nodes.size() - 6) : some;
+        return nodes.size() > 6 ? "%s and %s more".formatted(some, nodes.size() - 6) : some;
     }
 
     private void awaitTime(Duration at) throws InterruptedException {

@@ -112,7 +112,7 @@ public final class HistoryText {
 
     private static String finalState(FinalState state) {
         return "    audit " + Names.subject(state.getOwner()) + " balance=" + state.getBalance()
-                + (state.hasCart() ? " cart=" + String.format("%016x", state.getCart()) : "");
+                + (state.hasCart() ? " cart=" + String.format(Locale.ROOT, "%016x", state.getCart()) : "");
     }
 
     private static void add(StringBuilder line, boolean present, String text) {

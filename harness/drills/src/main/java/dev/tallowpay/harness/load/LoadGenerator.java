@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +86,17 @@ public final class LoadGenerator implements AutoCloseable {
     public void preload() throws IOException, InterruptedException {
         Consumer<String> notes = world.settings().notes();
         Market market = world.workload().market();
-        notes.accept("setting the prices of %,d products"
-                .formatted(market.merchants() * world.catalog().products()));
+        notes.accept(String.format(
+                Locale.ROOT,
+                "setting the prices of %,d products",
+                market.merchants() * world.catalog().products()));
         lanes.work(lane -> new Preload(lane).prices());
         lanes.work(lane -> new Preload(lane).drains());
         if (market.pastCheckouts() > 0) {
-            notes.accept("making %,d past checkouts"
-                    .formatted(market.pastCheckouts() / world.settings().parts()));
+            notes.accept(String.format(
+                    Locale.ROOT,
+                    "making %,d past checkouts",
+                    market.pastCheckouts() / world.settings().parts()));
             lanes.work(lane -> new Preload(lane).pastCheckouts());
         }
     }

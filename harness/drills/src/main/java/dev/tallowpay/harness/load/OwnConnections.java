@@ -5,6 +5,7 @@ import dev.tallowpay.harness.load.http.HolderProcesses;
 import dev.tallowpay.harness.load.http.OwnConnection.Dial;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -71,14 +72,14 @@ final class OwnConnections implements AutoCloseable {
         lanes.each(lane -> lane.switchboard.lagMicros().copy()).forEach(lagMicros::add);
         world.settings()
                 .notes()
-                .accept(
-                        "devices held %,d connections at time zero; since then %,d were made, %,d refused, %,d broken off and %,d timed out"
-                                .formatted(
-                                        heldAtZero,
-                                        dials(Dial.OPENED),
-                                        dials(Dial.REFUSED),
-                                        dials(Dial.BROKEN_OFF),
-                                        dials(Dial.TIMED_OUT)));
+                .accept(String.format(
+                        Locale.ROOT,
+                        "devices held %,d connections at time zero; since then %,d were made, %,d refused, %,d broken off and %,d timed out",
+                        heldAtZero,
+                        dials(Dial.OPENED),
+                        dials(Dial.REFUSED),
+                        dials(Dial.BROKEN_OFF),
+                        dials(Dial.TIMED_OUT)));
         String shortage = lanes.each(lane -> Objects.requireNonNullElse(lane.switchboard.shortage(), "")).stream()
                 .filter(why -> !why.isEmpty())
                 .findFirst()

@@ -64,7 +64,7 @@ public record Case(String name, boolean storm, String keys, int lengthS, int rec
         String target = victims == Victims.LEADERS ? "role: leader" : "tier: " + victims.label();
         String peer = victims == Victims.GATEWAY && kind.layer() == FaultKind.Layer.NETWORK ? ", peer: clients" : "";
         return new Case(
-                "%s-%s-%ds".formatted(kind.label(), victims.label(), seconds),
+                "%s-%s-%ss".formatted(kind.label(), victims.label(), seconds),
                 false,
                 "kind: %s, target: {%s}%s".formatted(kind.label(), target, peer),
                 seconds,

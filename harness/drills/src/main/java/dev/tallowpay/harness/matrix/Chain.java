@@ -46,7 +46,7 @@ public record Chain(List<Case> cases) {
     public String scenario() {
         return """
                 populations:
-                  shoppers: {patience: %ds}
+                  shoppers: {patience: %ss}
                 streams:
                   checkouts: {mix: checkout, rate: 85%%, keys: {replayed: 0.001, conflicting: 0.001, racing: 0.001}}
                 faults: [%s]
@@ -59,7 +59,7 @@ public record Chain(List<Case> cases) {
         for (int i = 0; i < cases.size(); i++) {
             Case each = cases.get(i);
             if (each.storm() == storms) {
-                entries.append("%n  {id: %s, %s, at: %ds, for: %ds},"
+                entries.append("%n  {id: %s, %s, at: %ss, for: %ss},"
                         .formatted(each.name(), each.keys(), startS(i), each.lengthS()));
             }
         }

@@ -38,7 +38,7 @@ public final class Matrix {
         double capacityPerS = common.capacityPerS() != null ? common.capacityPerS() : Drill.capacityFor(common, notes);
         for (int i = 0; i < chains.size(); i++) {
             Chain chain = chains.get(i);
-            notes.accept("drill %d of %d: %s".formatted(i + 1, chains.size(), chain.name()));
+            notes.accept("drill %s of %s: %s".formatted(i + 1, chains.size(), chain.name()));
             Path folder = Files.createDirectories(common.out().resolve(chain.name()));
             Path scenario = Files.writeString(folder.resolve(chain.name() + ".yaml"), chain.scenario());
             List<Row> rows = run(

@@ -73,11 +73,13 @@ public record Row(String name, Verdict verdict, List<String> cells, List<String>
                 subject.name(),
                 verdict,
                 List.of(
-                        "%,.0f".formatted(report.offeredPerS()),
-                        Double.isFinite(recoveryS) ? "%.1f".formatted(recoveryS) : "not seen",
-                        "%.3f".formatted(amplification),
-                        "%.0f"
-                                .formatted(faults.stream()
+                        String.format(Locale.ROOT, "%,.0f", report.offeredPerS()),
+                        Double.isFinite(recoveryS) ? String.format(Locale.ROOT, "%.1f", recoveryS) : "not seen",
+                        String.format(Locale.ROOT, "%.3f", amplification),
+                        String.format(
+                                Locale.ROOT,
+                                "%.0f",
+                                faults.stream()
                                         .mapToDouble(FaultResult::refusalP99Ms)
                                         .max()
                                         .orElse(0))),

@@ -80,7 +80,7 @@ record Repeats(List<Report> all) {
     Stream<String> misses() {
         return all.stream()
                 .filter(run -> run.verdict() != Verdict.PASS)
-                .map(run -> "%s, %s, seed %d, %s: %s"
+                .map(run -> "%s, %s, seed %s, %s: %s"
                         .formatted(run.scenario(), setting(), run.seed(), Text.label(run.verdict()), why(run)));
     }
 

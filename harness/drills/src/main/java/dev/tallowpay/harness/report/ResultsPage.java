@@ -146,7 +146,7 @@ public final class ResultsPage {
                 ## Fault matrix
 
                 `./tallowpay matrix --out O`: every kind of fault on every tier, and 20 seeds of chaos, at 85%% of capacity (%s).
-                **All five promises held in %d of %d cases**; %d failed and %d were void.
+                **All five promises held in %s of %s cases**; %s failed and %s were void.
                 %s""".formatted(
                                 runs.stream()
                                         .map(run -> new Repeats(List.of(run)).setting())

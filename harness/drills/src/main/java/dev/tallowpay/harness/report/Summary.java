@@ -13,14 +13,14 @@ public final class Summary {
 
     public static String of(Report report) {
         StringBuilder text = new StringBuilder(findings(report.findings()));
-        text.append(
-                "%nBefore any fault: %,.0f requests/s offered, %,.0f good, p50 %.1f ms, p99 %.1f ms, %.0f CPU-us a request%n"
-                        .formatted(
-                                report.offeredPerS(),
-                                report.goodputPerS(),
-                                report.p50Ms(),
-                                report.p99Ms(),
-                                report.serverCpuUsPerRequest()));
+        text.append(String.format(
+                Locale.ROOT,
+                "%nBefore any fault: %,.0f requests/s offered, %,.0f good, p50 %.1f ms, p99 %.1f ms, %.0f CPU-us a request%n",
+                report.offeredPerS(),
+                report.goodputPerS(),
+                report.p50Ms(),
+                report.p99Ms(),
+                report.serverCpuUsPerRequest()));
         for (Report.FaultResult fault : report.faults()) {
             text.append(fault(fault));
         }
@@ -37,22 +37,24 @@ public final class Summary {
     }
 
     private static String fault(Report.FaultResult fault) {
-        return """
+        return String.format(
+                Locale.ROOT,
+                """
                 Fault %s at %.1f s: recovery %s (first attempts %s, latency %s); shoppers waited %s at the median, %s at p99
                     %s of its %,d checkouts finished, %,d lost in all; refusal p99 %.1f ms; %.1f%% of attempts timed out
-                """.formatted(
-                        fault.id(),
-                        fault.startS(),
-                        Text.recovery(fault.recoveryS()),
-                        Text.recovery(fault.firstAttemptRecoveryS()),
-                        Text.recovery(fault.latencyRecoveryS()),
-                        Text.duration(fault.waitP50S()),
-                        Text.duration(fault.waitP99S()),
-                        Text.share(fault.checkoutsFinishedShare()),
-                        fault.checkouts(),
-                        fault.checkoutsLost(),
-                        fault.refusalP99Ms(),
-                        100 * fault.timeoutShare());
+                """,
+                fault.id(),
+                fault.startS(),
+                Text.recovery(fault.recoveryS()),
+                Text.recovery(fault.firstAttemptRecoveryS()),
+                Text.recovery(fault.latencyRecoveryS()),
+                Text.duration(fault.waitP50S()),
+                Text.duration(fault.waitP99S()),
+                Text.share(fault.checkoutsFinishedShare()),
+                fault.checkouts(),
+                fault.checkoutsLost(),
+                fault.refusalP99Ms(),
+                100 * fault.timeoutShare());
     }
 
     public static String findings(List<Finding> findings) {

@@ -33,7 +33,7 @@ public record Comparison(List<Report> runs, Path page) {
         }
         List<Report> runs = new ArrayList<>();
         for (PolicyName policy : policies) {
-            notes.accept("--- %s, run %d of %d ---".formatted(policy.label(), runs.size() + 1, policies.size()));
+            notes.accept("--- %s, run %s of %s ---".formatted(policy.label(), runs.size() + 1, policies.size()));
             Path out = shared.out().resolve(policy.label());
             runs.add(Drill.run(
                     new DrillOptions(

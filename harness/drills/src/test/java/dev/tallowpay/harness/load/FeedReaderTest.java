@@ -83,6 +83,6 @@ class FeedReaderTest {
         String events = LongStream.rangeClosed(after + 1, last)
                 .mapToObj(sequence -> "{\"sequence\":" + sequence + "}")
                 .collect(joining(","));
-        return "{\"events\":[%s],\"next\":\"%d\",\"more\":%b}".formatted(events, last, last < EVENTS);
+        return "{\"events\":[%s],\"next\":\"%s\",\"more\":%b}".formatted(events, last, last < EVENTS);
     }
 }

@@ -58,8 +58,8 @@ class ResultsPageTest {
     private void drill(String folder, String scenario, String policy, String verdict, int figure) throws IOException {
         write(folder + "/report.json", """
                 {"verdict": "%s", "void_causes": ["the generator lagged"], "scenario": "%s", "policy": "%s", %s,
-                 "offered_per_s": %d000, "amplification": {"store": 1.1}, "promises": {"amplification": "%s"},
-                 "faults": [{"recovery_s": 0.1, "wait_p99_s": %5$d, "populations": {}}],
+                 "offered_per_s": %s000, "amplification": {"store": 1.1}, "promises": {"amplification": "%s"},
+                 "faults": [{"recovery_s": 0.1, "wait_p99_s": %5$s, "populations": {}}],
                  "findings": [{"name": "amplification", "status": "%6$s", "measured": "1.3"}]}
                 """.formatted(
                         verdict, scenario, policy, SETTING, figure, verdict.equals("fail") ? "broken" : "held"));

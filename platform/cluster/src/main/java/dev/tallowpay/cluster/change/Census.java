@@ -143,7 +143,7 @@ public final class Census {
         if (!survivors.isEmpty()
                 && survivors.stream().allMatch(node -> facts(node).has("below_watermark"))) {
             return Optional.of(
-                    ("writes that store group %1$d had applied are missing from %2$s, and may be on %3$s alone."
+                    ("writes that store group %1$s had applied are missing from %2$s, and may be on %3$s alone."
                                     + " Start %3$s, or put the newest data back")
                             .formatted(lost.group(), Patience.names(survivors), lost.name()));
         }
@@ -194,7 +194,7 @@ public final class Census {
         answers.forEach((node, facts) -> {
             if (groups.test(node.group()) && facts.has("history_lost")) {
                 throw new InputException(
-                        "store group %d has lost history, so no slots can move: %s. Put its newest data back or run 'accept-loss', and then 'apply'"
+                        "store group %s has lost history, so no slots can move: %s. Put its newest data back or run 'accept-loss', and then 'apply'"
                                 .formatted(
                                         node.group(), facts.get("history_lost").asText()));
             }

@@ -21,7 +21,7 @@ final class Limits {
         Topology current = cluster.topology();
         if (next.openingCredit() != current.openingCredit()) {
             throw new InputException(
-                    "the cluster has opening_credit %d; another would change every balance that has not moved yet"
+                    "the cluster has opening_credit %s; another would change every balance that has not moved yet"
                             .formatted(current.openingCredit()));
         }
         requireSame("tls", current.tls(), next.tls());

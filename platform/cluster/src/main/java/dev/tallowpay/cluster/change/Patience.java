@@ -31,7 +31,7 @@ final class Patience {
             progress.accept("Waiting for " + brief(obstacles));
         }
         if (System.nanoTime() - since > LIMIT.toNanos()) {
-            throw new ClusterException("after %d minutes still waiting for %s. %s"
+            throw new ClusterException("after %s minutes still waiting for %s. %s"
                     .formatted(LIMIT.toMinutes(), brief(obstacles), advice.get()));
         }
         LockSupport.parkNanos(POLL.toNanos());

@@ -118,7 +118,7 @@ public final class Replacement {
         for (Posting node : lost) {
             if (lost.stream().anyMatch(other -> other.group() == node.group() && !other.equals(node))) {
                 throw new InputException(
-                        ("two replicas of store group %d are its majority. Start one of them, and replace one"
+                        ("two replicas of store group %s are its majority. Start one of them, and replace one"
                                         + " at a time; if both have lost their data, see 'Go on from one replica of three' in the manual")
                                 .formatted(node.group()));
             }
@@ -168,7 +168,7 @@ public final class Replacement {
         if (loss.isPresent() && !census.hasLeader(seat.group())) {
             throw refusal.apply(loss.get() + ". To give those writes up, add --accept-loss");
         }
-        return loss.map(_ -> "the other replicas of store group %d to catch up".formatted(seat.group()));
+        return loss.map(_ -> "the other replicas of store group %s to catch up".formatted(seat.group()));
     }
 
     private static List<Posting> holders(ClusterMap map, List<Posting> seats) {
@@ -252,7 +252,7 @@ public final class Replacement {
         progress.accept(
                 cluster.isLocal(holder)
                         ? "%s has been rebuilt on %s".formatted(holder.name(), holder.host())
-                        : "Store group %d serves without %s. It is rebuilt when it next starts on %s"
+                        : "Store group %s serves without %s. It is rebuilt when it next starts on %s"
                                 .formatted(holder.group(), holder.name(), holder.host()));
         long hosts = group(holder)
                 .filter(Posting::inForce)
@@ -260,7 +260,7 @@ public final class Replacement {
                 .distinct()
                 .count();
         if (hosts == 2) {
-            progress.accept("One host now has the majority of store group %d; 'apply' spreads it again"
+            progress.accept("One host now has the majority of store group %s; 'apply' spreads it again"
                     .formatted(holder.group()));
         }
     }

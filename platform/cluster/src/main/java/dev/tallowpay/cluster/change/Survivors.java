@@ -59,7 +59,7 @@ final class Survivors {
                 .filter(node -> !census.holds(node))
                 .toList();
         if (!silent.isEmpty()) {
-            return Optional.of("a leader of store group %d, which takes %s"
+            return Optional.of("a leader of store group %s, which takes %s"
                     .formatted(
                             lost.group(),
                             Patience.brief(silent.stream().map(census::describe).toList())));
@@ -68,7 +68,7 @@ final class Survivors {
             if (members.stream().anyMatch(member -> member.hasSeatOf(node) && isForgotten(member))) {
                 if (awaitsSuccession()) {
                     throw new InputException(
-                            ("store group %d counts on earlier holders of both %s and %s, and can do without one only."
+                            ("store group %s counts on earlier holders of both %s and %s, and can do without one only."
                                             + " Put its newest data back, or restore a backup")
                                     .formatted(lost.group(), lost.name(), node.name()));
                 }

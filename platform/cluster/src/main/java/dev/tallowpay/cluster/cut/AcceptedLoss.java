@@ -73,7 +73,7 @@ public final class AcceptedLoss {
                 if (telling == TELLINGS) {
                     throw new Groups(cluster).says(group, UNCOMPARED)
                             ? new IOException(
-                                    "store group %d must first compare its history with every other group; start them and a ledger, deal with any lost history of higher groups, and run this again"
+                                    "store group %s must first compare its history with every other group; start them and a ledger, deal with any lost history of higher groups, and run this again"
                                             .formatted(group),
                                     e)
                             : e;

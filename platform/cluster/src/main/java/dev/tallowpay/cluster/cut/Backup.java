@@ -117,7 +117,7 @@ public final class Backup {
         for (int shard = 0; shard < Math.min(cut.shards(), last.size()); shard++) {
             if (cut.pin(shard).getIndex() < last.get(shard).index()) {
                 throw new ClusterException(
-                        "store group %d has older data than %s, so it has lost history. Restore that backup, or give a new folder"
+                        "store group %s has older data than %s, so it has lost history. Restore that backup, or give a new folder"
                                 .formatted(shard, out));
             }
         }
@@ -133,7 +133,7 @@ public final class Backup {
                     && LineageFile.partsFrom(
                             later.get(), earlier.get(), last.get(shard).index())) {
                 throw new ClusterException(
-                        "store group %d has gone another way than in %s, so it has lost history. Restore that backup, or give a new folder"
+                        "store group %s has gone another way than in %s, so it has lost history. Restore that backup, or give a new folder"
                                 .formatted(shard, out));
             }
         }
@@ -173,7 +173,7 @@ public final class Backup {
     }
 
     private static String origin(String source, PinnedFile file) {
-        String identity = "%s %s %d %d".formatted(source, file.getName(), file.getBytes(), file.getModifiedNanos());
+        String identity = "%s %s %s %s".formatted(source, file.getName(), file.getBytes(), file.getModifiedNanos());
         return Sha256.of(identity.getBytes(UTF_8)).substring(0, ORIGIN_DIGITS);
     }
 

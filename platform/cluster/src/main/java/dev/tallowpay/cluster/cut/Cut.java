@@ -129,7 +129,7 @@ final class Cut implements AutoCloseable {
     private Comparison compare(int shard) throws IOException {
         Comparison comparison = Comparison.parseFrom(confront(shard, "compare"));
         if (comparison.getWitnessesCount() > 0) {
-            throw new IOException("store group %d lacks writes that groups %s have heard of"
+            throw new IOException("store group %s lacks writes that groups %s have heard of"
                     .formatted(shard, comparison.getWitnessesList()));
         }
         return comparison;

@@ -65,7 +65,7 @@ public final class Groups {
         for (int group = 0; group < groups; group++) {
             JsonNode loss = consoles.ask(leader(group), PATIENCE, "status").get("history_lost");
             if (loss != null) {
-                throw new IOException("store group %d has lost history: %s".formatted(group, loss.asText()));
+                throw new IOException("store group %s has lost history: %s".formatted(group, loss.asText()));
             }
         }
     }

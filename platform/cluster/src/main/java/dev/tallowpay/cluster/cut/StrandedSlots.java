@@ -49,7 +49,7 @@ final class StrandedSlots {
             for (int source = target - 1; !left.isEmpty(); source--) {
                 if (source < 0) {
                     throw new IOException(
-                            "no group has a copy of %d slots of store group %d".formatted(left.size(), target));
+                            "no group has a copy of %s slots of store group %s".formatted(left.size(), target));
                 }
                 left = left.minus(carry(source, target, left));
             }
@@ -93,7 +93,7 @@ final class StrandedSlots {
                 return Slots.of(slots.stream().filter(slot -> its.shardOfSlot(slot) >= target));
             }
             if (!receipt.getTaken() && !(shipment.hasOpening() && receipt.getCopy() != 0)) {
-                throw new IOException("the copy from store group %d to %d was broken off".formatted(source, target));
+                throw new IOException("the copy from store group %s to %s was broken off".formatted(source, target));
             }
             // With each opening that it refuses, the target discards more of what an earlier copy left.
             step = receipt.getTaken()

@@ -43,7 +43,7 @@ final class Givers {
             } catch (IOException e) {
                 if (System.nanoTime() - giveUpAt > 0) {
                     throw new ClusterException(
-                            "store group %d does not answer; run 'apply' again once it is up".formatted(group), e);
+                            "store group %s does not answer; run 'apply' again once it is up".formatted(group), e);
                 }
                 LockSupport.parkNanos(REST.toNanos());
             }

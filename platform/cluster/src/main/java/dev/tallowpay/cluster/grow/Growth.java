@@ -58,7 +58,7 @@ public final class Growth {
         }
         for (var next = Plan.next(published, shards); next.isPresent(); next = Plan.next(published, shards)) {
             Plan.Step step = next.get();
-            progress.accept("Moving %d slots from store group %d to %d"
+            progress.accept("Moving %s slots from store group %s to %s"
                     .formatted(step.slots().size(), step.source(), step.target()));
             Move move = Move.newBuilder()
                     .setTarget(step.target())
@@ -81,7 +81,7 @@ public final class Growth {
             movedAt = giving.getShipments() == shipments ? movedAt : now;
             if (now - movedAt > STANDSTILL.toNanos()) {
                 throw new ClusterException(
-                        ("the move from store group %d to %d stands still. It goes on once both groups and"
+                        ("the move from store group %s to %s stands still. It goes on once both groups and"
                                         + " a ledger are up; then run 'apply' again")
                                 .formatted(group, giving.getMove().getTarget()));
             }
@@ -90,7 +90,7 @@ public final class Growth {
                 groupCheck.accept(group);
                 groupCheck.accept(giving.getMove().getTarget());
                 publish(giving);
-                progress.accept("Store group %d: %d MiB to read, %d slots to hand over"
+                progress.accept("Store group %s: %s MiB to read, %s slots to hand over"
                         .formatted(
                                 group,
                                 giving.getUncopiedBytes() >> 20,

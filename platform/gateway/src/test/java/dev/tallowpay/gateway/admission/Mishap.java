@@ -4,6 +4,7 @@ import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.random.RandomGenerator;
 
 /**
@@ -69,6 +70,6 @@ record Mishap(Kind kind, int gateways, double fromS, double toS) {
 
     @Override
     public String toString() {
-        return "%s of %d from %.1f to %.1f s".formatted(kind, gateways, fromS, toS);
+        return String.format(Locale.ROOT, "%s of %d from %.1f to %.1f s", kind, gateways, fromS, toS);
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** One file of the log, and where in it are the entries that still count. Four bytes of memory an entry. */
 final class Segment {
@@ -28,7 +29,7 @@ final class Segment {
 
     Segment(Path folder, long number) {
         this.number = number;
-        file = folder.resolve("%016d.log".formatted(number));
+        file = folder.resolve(String.format(Locale.ROOT, "%016d.log", number));
     }
 
     Path file() {

@@ -8,6 +8,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -29,7 +30,9 @@ record Label(List<String> lines) {
 
     static Label ofLog(Seat seat) {
         return new Label(List.of(
-                "cluster %016x".formatted(seat.cluster()), "shard " + seat.shard(), "replica " + seat.replica()));
+                String.format(Locale.ROOT, "cluster %016x", seat.cluster()),
+                "shard " + seat.shard(),
+                "replica " + seat.replica()));
     }
 
     /** Unless it is known to be missing: a disk that fails must not look like a folder that lacks a part. */

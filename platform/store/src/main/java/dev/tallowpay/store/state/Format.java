@@ -35,13 +35,13 @@ final class Format {
                     .setAccountsInHeads(true)
                     .build();
         } else if (record.getFormat() < 1 || record.getFormat() > VERSION) {
-            throw new IOException("the data is in format %d, and this build reads formats 1 to %d"
+            throw new IOException("the data is in format %s, and this build reads formats 1 to %s"
                     .formatted(record.getFormat(), VERSION));
         }
         if (record.getShard() != id.number()
                 || record.getShards() != id.founding().shards()) {
             throw new OtherShardException(
-                    "the data is of shard %d of %d, but the topology makes this node shard %d of %d"
+                    "the data is of shard %s of %s, but the topology makes this node shard %s of %s"
                             .formatted(
                                     record.getShard(),
                                     record.getShards(),

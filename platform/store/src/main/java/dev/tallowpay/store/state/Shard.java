@@ -92,7 +92,7 @@ final class Shard {
 
     void beginEntry(long index, long term, long logTimeMillis) {
         if (index <= appliedIndex() || logTimeMillis < appliedTimeMillis()) {
-            throw new IllegalArgumentException("entry %d at %d ms does not follow entry %d at %d ms"
+            throw new IllegalArgumentException("entry %s at %s ms does not follow entry %s at %s ms"
                     .formatted(index, logTimeMillis, appliedIndex(), appliedTimeMillis()));
         }
         record.setAppliedIndex(index).setAppliedTerm(term).setAppliedTimeMillis(logTimeMillis);

@@ -81,7 +81,7 @@ class SeveralMachinesTest extends DrillFixture {
 
     private Path initOnTwoHosts() throws IOException {
         Path topology = Files.writeString(folder.resolve("hosts.yaml"), """
-                {opening_credit: 100_000_000, gateway: 1, pricing: 1, ledger: 2, store: 3, base_port: %d, hosts: {
+                {opening_credit: 100_000_000, gateway: 1, pricing: 1, ledger: 2, store: 3, base_port: %s, hosts: {
                   a: 127.0.7.1, b: {address: 127.0.7.2, tiers: [ledger]}}}
                 """.formatted(
                         10_000 + ProcessHandle.current().pid() % 200 * 20));

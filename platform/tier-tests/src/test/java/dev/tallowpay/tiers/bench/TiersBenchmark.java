@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -98,6 +99,6 @@ final class TiersBenchmark {
     private static String median(List<Use> rounds) {
         rounds.sort((one, other) -> Double.compare(one.nanos, other.nanos));
         Use median = rounds.get(rounds.size() / 2);
-        return "%.2f us and %.0f bytes".formatted(median.nanos / 1e3, median.bytes);
+        return String.format(Locale.ROOT, "%.2f us and %.0f bytes", median.nanos / 1e3, median.bytes);
     }
 }

@@ -239,6 +239,7 @@ class GuardFilterTest {
 
     /** A filter that let go of a request on returning would take each of these for an answer, and see no stall. */
     @Test
+    @SuppressWarnings("DefaultLocale") // The container's choice is what is tested.
     void suspendedRequestsCountAsInFlight() {
         var first = new CompletableFuture<HttpResponse<String>>();
         for (int sent = 0; sent < 500 && !first.isDone(); sent++) {

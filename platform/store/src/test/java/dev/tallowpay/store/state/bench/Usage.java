@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** CPU time so far, by who spent it. Threads are told apart by their names under /proc. */
@@ -27,13 +28,14 @@ record Usage(double calls, double flushes, double compactions, double collection
             compactions - earlier.compactions,
             collections - earlier.collections
         };
-        return "%5.1f = %4.1f + %3.1f + %4.1f + %3.1f"
-                .formatted(
-                        Arrays.stream(parts).sum() / scale,
-                        parts[0] / scale,
-                        parts[1] / scale,
-                        parts[2] / scale,
-                        parts[3] / scale);
+        return String.format(
+                Locale.ROOT,
+                "%5.1f = %4.1f + %3.1f + %4.1f + %3.1f",
+                Arrays.stream(parts).sum() / scale,
+                parts[0] / scale,
+                parts[1] / scale,
+                parts[2] / scale,
+                parts[3] / scale);
     }
 
     private static double nanosOf(String threadName) throws IOException {

@@ -239,7 +239,6 @@ class GuardFilterTest {
 
     /** A filter that let go of a request on returning would take each of these for an answer, and see no stall. */
     @Test
-    @SuppressWarnings("DefaultLocale") // The container's choice is what is tested.
     void suspendedRequestsCountAsInFlight() {
         var first = new CompletableFuture<HttpResponse<String>>();
         for (int sent = 0; sent < 500 && !first.isDone(); sent++) {
@@ -268,6 +267,7 @@ class GuardFilterTest {
 
     private final class Application extends HttpServlet {
         @Override
+        @SuppressWarnings("DefaultLocale") // The container's choice is what is tested.
         protected void doGet(HttpServletRequest request, HttpServletResponse response)
                 throws IOException, ServletException {
             var refusal = new UncheckedIOException(new UnansweredException(Trouble.UNAVAILABLE, "stalled", null));

@@ -12,10 +12,16 @@ import java.util.function.LongSupplier;
  */
 public final class Fence {
     private final LogClock clock;
-    private final Batch.Builder batch = Batch.newBuilder();
+    private final Batch.Builder batch;
 
     public Fence(LogClock clock) {
+        this(clock, Batch.newBuilder());
+    }
+
+    /** For a batch in which the host has set fields of its own. */
+    public Fence(LogClock clock, Batch.Builder batch) {
         this.clock = clock;
+        this.batch = batch;
     }
 
     public void add(ByteString command, long deadlineNanos) {

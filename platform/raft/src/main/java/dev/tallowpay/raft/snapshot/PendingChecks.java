@@ -1,58 +1,62 @@
 package dev.tallowpay.raft.snapshot;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a transfer's files on a thread of its own. A large file takes longer than the other end would wait in silence. */
+/** The checks of one round's files, which run while it fetches the next. */
 final class PendingChecks implements AutoCloseable {
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("snapshot-check").daemon().factory());
-    private final Set<Path> added = new HashSet<>();
-    private final FileCheck check;
+    private final IncomingFiles files;
+    private final Executor thread;
+    private final Semaphore ended = new Semaphore(0);
+
+    private int added;
+    private volatile boolean abandoned;
     private volatile @Nullable Exception failure;
 
-    PendingChecks(FileCheck check) {
-        this.check = check;
+    PendingChecks(IncomingFiles files, Executor thread) {
+        this.files = files;
+        this.thread = thread;
     }
 
-    /** A file is checked once, however often it is added. */
-    void add(Path file) {
-        if (added.add(file)) {
-            thread.execute(() -> {
-                try {
-                    check.verify(file);
-                } catch (IOException | RuntimeException e) {
-                    failure = e;
+    void add(String name) {
+        thread.execute(() -> {
+            try {
+                if (!abandoned) {
+                    files.verify(name);
                 }
-            });
-        }
+            } catch (IOException | RuntimeException e) {
+                failure = e;
+            } finally {
+                ended.release();
+            }
+        });
+        added++;
     }
 
-    void throwIfFailed() throws IOException {
+    void throwIfFailed() throws BadSourceException {
         Exception found = failure;
         if (found != null) {
-            throw new IOException(found.getMessage(), found);
+            throw new BadSourceException(found);
         }
     }
 
-    /** Whether every file has passed within this time. None may be added afterwards. */
-    boolean passWithin(Duration time) throws IOException, InterruptedException {
-        thread.shutdown();
-        boolean ended = thread.awaitTermination(time.toNanos(), TimeUnit.NANOSECONDS);
+    /** Whether every file has passed within this time. */
+    boolean passWithin(Duration time) throws BadSourceException, InterruptedException {
+        if (ended.tryAcquire(added, time.toNanos(), TimeUnit.NANOSECONDS)) {
+            added = 0;
+        }
         throwIfFailed();
-        return ended;
+        return added == 0;
     }
 
-    /** Lets the checks run on: a source must learn of its own damage, even if its peer found it first. */
+    /** Waits for the check under way, which may mend or delete a file that the next round would write. */
     @Override
     public void close() {
-        thread.shutdown();
+        abandoned = true;
+        ended.acquireUninterruptibly(added);
     }
 }

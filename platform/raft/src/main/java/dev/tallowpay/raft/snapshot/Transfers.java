@@ -2,6 +2,10 @@ package dev.tallowpay.raft.snapshot;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,17 @@ final class Transfers {
         CRC32C crc = new CRC32C();
         crc.update(data.toByteArray());
         return (int) crc.getValue();
+    }
+
+    /** A large file takes longer to check than the other end would wait in silence. The thread ends when it is idle. */
+    static Executor checkingThread() {
+        return new ThreadPoolExecutor(
+                0,
+                1,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("snapshot-check").daemon().factory());
     }
 
     /** Interrupts a transfer's thread and waits for it, though not for one that is stuck on the disk. */

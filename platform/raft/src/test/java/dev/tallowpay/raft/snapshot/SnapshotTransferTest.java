@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -24,8 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class SnapshotTransferTest {
     private static final long INDEX = 42;
-    private static final Map<String, Integer> FILE_BYTES = Map.of(
-            "empty", 0, "exact", 2 * SnapshotSource.CHUNK_BYTES, "odd", SnapshotSource.CHUNK_BYTES + 1, "small", 10);
+    private static final int CHUNK_BYTES = TransferSizes.USUAL.chunkBytes();
+    private static final Map<String, Integer> FILE_BYTES =
+            Map.of("empty", 0, "exact", 2 * CHUNK_BYTES, "odd", CHUNK_BYTES + 1, "small", 10);
 
     @TempDir
     Path folder;
@@ -39,8 +41,8 @@ class SnapshotTransferTest {
     void lostRepeatedAndDamagedChunksOnlyCostTime() throws Exception {
         transfer((number, chunk) -> switch (number) {
             case 0 -> List.of();
-            case 2 -> List.of(chunk, chunk);
-            case 4 ->
+            case 2, 4 -> List.of(chunk, chunk);
+            case 5 ->
                 List.of(chunk.toBuilder()
                         .setData(ByteString.copyFromUtf8("damaged"))
                         .build());
@@ -73,6 +75,7 @@ class SnapshotTransferTest {
                         chunk -> receiver.join().onChunk(chunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
                         folder.resolve("in"),
+                        Optional::empty,
                         (_, request) -> source.onRequest(request),
                         file -> {
                             if (file.endsWith("small")) {
@@ -87,7 +90,7 @@ class SnapshotTransferTest {
             }
         }
         assertThat(installs).hasValue(0);
-        assertThat(folder.resolve("in")).doesNotExist();
+        assertThat(folder.resolve("in/files/small")).doesNotExist();
     }
 
     @Test
@@ -132,10 +135,14 @@ class SnapshotTransferTest {
                             checkpoints.incrementAndGet();
                             return writeFiles(target);
                         },
-                        check,
+                        _ -> {},
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
-                        folder.resolve("in"), (_, request) -> source.onRequest(request), check, (fetched, index) -> {
+                        folder.resolve("in"),
+                        Optional::empty,
+                        (_, request) -> source.onRequest(request),
+                        check,
+                        (fetched, index) -> {
                             move(fetched, state);
                             installed.complete(index);
                         })) {

@@ -29,12 +29,19 @@ public record DataFolder(Path dir, Seat seat) {
         return dir.resolve("snapshots");
     }
 
-    /** Removes what the last run left there. The folder itself stays, since a full disk would not let it be made again. */
+    /** Where a peer's snapshot gathers. It outlives a restart, so that a transfer can resume. */
+    public Path incoming() {
+        return snapshots().resolve("incoming");
+    }
+
+    /** Removes all else that the last run left there. The folder itself stays, since a full disk would not let it be made again. */
     public void clearSnapshots() throws IOException {
         Folders.create(snapshots());
         try (DirectoryStream<Path> left = Files.newDirectoryStream(snapshots())) {
             for (Path each : left) {
-                Folders.delete(each);
+                if (!each.equals(incoming())) {
+                    Folders.delete(each);
+                }
             }
         }
     }

@@ -343,11 +343,15 @@ final class Applier implements CheckpointSource {
      * Blocks until the snapshot is installed, and tells {@code done} where the state then stands, before any later
      * work. A sound state ignores a snapshot that it has overtaken during the transfer.
      *
+     * @param announced the index at which its maker says that it stands
      * @param keptAfter the log has all entries after this index
      */
-    void restore(Path folder, long keptAfter, Consumer<Position> done) throws IOException {
+    void restore(Path folder, long announced, long keptAfter, Consumer<Position> done) throws IOException {
         await(() -> {
             long index = state.indexOf(folder);
+            if (index != announced) {
+                throw new IOException("it was announced at entry " + announced + ", but stands at " + index);
+            }
             if (damaged && index < keptAfter) {
                 throw new IOException("it is older than the log");
             }

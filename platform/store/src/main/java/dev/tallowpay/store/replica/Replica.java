@@ -261,6 +261,7 @@ public final class Replica implements Role {
             raft.tick();
         }
         repair.tick(loop.nanos());
+        snapshots.tidy(raft);
         ages.tick();
         reachability.tick();
         diskWait.tick(intake.open() ? applier.worker() : null);

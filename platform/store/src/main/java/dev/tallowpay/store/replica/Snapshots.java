@@ -1,6 +1,7 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Position;
+import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.snapshot.SnapshotFetcher;
 import dev.tallowpay.raft.snapshot.SnapshotSource;
 import dev.tallowpay.raft.wire.Lineage;
@@ -10,6 +11,7 @@ import dev.tallowpay.store.state.StateFiles;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -41,12 +43,13 @@ final class Snapshots implements AutoCloseable {
                 applier::lookForDamage,
                 chunk -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunk(chunk))));
-        SnapshotFetcher.Installer installer = (snapshot, _) -> {
+        SnapshotFetcher.Installer installer = (snapshot, index) -> {
             Lineage lineage = data.lineageOf(snapshot);
             // Until the loop has heard of it, the transfer must count as under way, or another would begin.
             CountDownLatch heard = new CountDownLatch(1);
             applier.restore(
                     snapshot,
+                    index,
                     keptAfter,
                     position -> loop.execute(() -> {
                         restored.accept(position, lineage);
@@ -55,7 +58,8 @@ final class Snapshots implements AutoCloseable {
             heard.await();
         };
         fetcher = new SnapshotFetcher(
-                folder.resolve("incoming"),
+                data.incoming(),
+                () -> applier.damaged() ? Optional.empty() : Optional.of(StateFiles.live(data.state())),
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),
                 file -> StateFiles.verifyOrMend(file, data.state()),
@@ -76,6 +80,18 @@ final class Snapshots implements AutoCloseable {
     void replay(Replay.Source log, long through) {
         keptAfter = 0;
         replay.start(log, through);
+    }
+
+    /** Drops what was kept for later rounds, once there will be none. */
+    void tidy(Raft raft) {
+        boolean onTheLog = raft.state() == Raft.State.LEADER
+                || (raft.state() == Raft.State.FOLLOWER
+                        && raft.following().isPresent()
+                        && raft.commitIndex() >= raft.groupCommitIndex());
+        if (onTheLog && !applier.damaged()) {
+            fetcher.discard();
+        }
+        sources.values().removeIf(SnapshotSource::unused);
     }
 
     boolean fetching() {

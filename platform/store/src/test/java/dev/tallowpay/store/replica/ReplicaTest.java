@@ -264,6 +264,26 @@ class ReplicaTest {
     }
 
     @Test
+    void aSnapshotThatIsNotAtItsAnnouncedEntryIsNotInstalled() {
+        TestReplica victim = shard.others(shard.leader()).getFirst();
+        AtomicInteger received = new AtomicInteger();
+        AtomicInteger installs = new AtomicInteger();
+        victim.beforeState = method -> {
+            received.addAndGet(method.equals("indexOf") ? 1 : 0);
+            installs.addAndGet(method.equals("restore") ? 1 : 0);
+        };
+        victim.snapshotsFallShortBy = 1;
+        victim.isolated = true;
+        outgrowTheLog();
+        victim.isolated = false;
+
+        eventually().until(() -> received.get() > 1 || installs.get() > 0);
+        assertThat(installs).hasValue(0);
+        victim.snapshotsFallShortBy = 0;
+        eventually().until(() -> victim.status("applied").equals(shard.leader().status("applied")));
+    }
+
+    @Test
     void aReplicaStoppedInTheMiddleOfAnApplyAnswersItsCallers() {
         TestReplica leader = shard.leader();
         CompletableFuture<Boolean> applying = new CompletableFuture<>();

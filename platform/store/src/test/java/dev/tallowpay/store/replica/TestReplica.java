@@ -60,6 +60,10 @@ final class TestReplica implements Node {
     final Set<Path> synced = ConcurrentHashMap.newKeySet();
     volatile boolean isolated;
     volatile boolean diskFull;
+
+    /** Makes each snapshot seem to stand so many entries before the one that it does. */
+    volatile long snapshotsFallShortBy;
+
     volatile Callers callers = Callers.NONE;
     volatile WorkObserver observer = WorkObserver.NONE;
 
@@ -121,7 +125,8 @@ final class TestReplica implements Node {
         InvocationHandler calls = (_, method, arguments) -> {
             beforeState.before(method.getName());
             try {
-                return method.invoke(state, arguments);
+                Object result = method.invoke(state, arguments);
+                return method.getName().equals("indexOf") ? (Object) ((long) result - snapshotsFallShortBy) : result;
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }

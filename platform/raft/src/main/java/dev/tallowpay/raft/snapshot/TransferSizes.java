@@ -1,0 +1,13 @@
+package dev.tallowpay.raft.snapshot;
+
+/**
+ * The steps of a transfer. Tests make them small.
+ *
+ * @param chunkBytes the most that one message carries
+ * @param blockBytes how much is compared at once, and written between syncs; a multiple of {@code chunkBytes}. One large
+ *     sync would hold up the log of every process on the same file system
+ * @param names the most that one message lists
+ */
+record TransferSizes(int chunkBytes, int blockBytes, int names) {
+    static final TransferSizes USUAL = new TransferSizes(256 << 10, 4 << 20, 4_096);
+}

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The network namespace of one drill. A fault is a routing rule that sends the packets between two
  * sets of addresses on a detour; there is no firewall, and the namespace ends with its last process.
+ * Faults on one link add up: a packet takes each delay in turn, and then meets any drop.
  */
 public final class PrivateNetwork {
     /** Packets from any of the first addresses to any of the second. */
@@ -28,6 +29,7 @@ public final class PrivateNetwork {
 
     private static final Path SETTINGS = Path.of("/proc/sys/net");
     private static final int FIRST_TABLE = 1_000;
+    private static final int FIRST_DROP_PRIORITY = 15_000;
     private static final int LOCAL_RULE_PRIORITY = 30_000;
 
     private final AtomicInteger nextTable = new AtomicInteger(FIRST_TABLE);
@@ -61,6 +63,9 @@ public final class PrivateNetwork {
         Files.writeString(SETTINGS.resolve("ipv4/conf/default/accept_local"), "1");
         Files.writeString(SETTINGS.resolve("ipv4/conf/default/rp_filter"), "0");
         Files.writeString(SETTINGS.resolve("ipv4/conf/all/rp_filter"), "0");
+        // A packet that comes out of one detour may be sent on to the next, unless it has been tied to its socket.
+        Files.writeString(SETTINGS.resolve("ipv4/ip_early_demux"), "0");
+        Files.writeString(SETTINGS.resolve("ipv4/conf/default/forwarding"), "1");
         // The rule for local addresses comes first by default, and would win over every detour.
         ip(List.of(
                 "link set lo up", "rule add pref %s lookup local".formatted(LOCAL_RULE_PRIORITY), "rule del pref 0"));
@@ -80,16 +85,21 @@ public final class PrivateNetwork {
                 "link set %send addrgenmode none".formatted(device),
                 "link set %send up".formatted(device)));
         Files.writeString(SETTINGS.resolve("ipv4/conf/%send/route_localnet".formatted(device)), "0");
-        return divert(ways, table, device);
+        return divert(ways, table, FIRST_DROP_PRIORITY + table, device);
     }
 
     /** Delivers packets after {@code delay}, or when the detour ends if that is sooner. */
     Detour delay(List<Way> ways, Duration delay) throws IOException, InterruptedException {
-        int table = nextTable.getAndAdd(ways.size());
+        int table = nextTable.getAndAdd(ways.size() + 1);
+        int afterOwnRules = table + 1;
         String device = "relay" + table;
         PacketRelay relay = new PacketRelay(device, delay);
-        ip(List.of("link set %s txqueuelen 10000 addrgenmode none".formatted(device)));
-        Detour detour = divert(ways, table, device);
+        // What comes out of the relay skips this detour's rules, and those of the earlier ones.
+        ip(List.of(
+                "link set %s txqueuelen 10000 addrgenmode none".formatted(device),
+                "rule add pref %s nop".formatted(afterOwnRules),
+                "rule add pref 1 iif %s goto %s".formatted(device, afterOwnRules)));
+        Detour detour = divert(ways, table, table, device);
         return () -> {
             relay.release();
             long packets = detour.end();
@@ -110,17 +120,14 @@ public final class PrivateNetwork {
         return addresses.stream().map(address -> end + " " + address).collect(joining(" or ", "( ", " )"));
     }
 
-    private static Detour divert(List<Way> ways, int firstTable, String device)
+    private static Detour divert(List<Way> ways, int firstTable, int priority, String device)
             throws IOException, InterruptedException {
         List<String> routes = new ArrayList<>(List.of("link set %s mtu %s up".formatted(device, PacketRelay.MTU)));
         List<String> rules = new ArrayList<>();
         for (int i = 0; i < ways.size(); i++) {
             int table = firstTable + i;
             ways.get(i).to().forEach(to -> routes.add("route add %s dev %s table %s".formatted(to, device, table)));
-            // `iif lo` matches only packets that start here, so a relayed one is not diverted again.
-            ways.get(i)
-                    .from()
-                    .forEach(from -> rules.add("pref %s iif lo from %s lookup %s".formatted(table, from, table)));
+            ways.get(i).from().forEach(from -> rules.add("pref %s from %s lookup %s".formatted(priority, from, table)));
         }
         rules.forEach(rule -> routes.add("rule add " + rule));
         ip(routes);

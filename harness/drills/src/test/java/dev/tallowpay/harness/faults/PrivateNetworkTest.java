@@ -25,12 +25,14 @@ class PrivateNetworkTest {
     private static final String SERVER = "127.1.0.1";
     private static final String VICTIM = "127.2.0.1";
     private static final String BYSTANDER = "127.2.0.2";
+    private static final Duration DELAY = Duration.ofMillis(150);
     private static final List<Way> VICTIM_TO_SERVER = List.of(new Way(Set.of(VICTIM), Set.of(SERVER)));
 
     private record Connection(Socket client, Socket server) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"drop", "hold", "delay", "reset"})
+    @ValueSource(
+            strings = {"drop", "hold", "delay", "reset", "drop under delay", "hold under delay", "delay under delay"})
     void hitsTheChosenLinkAndNoOther(String fault) throws Exception {
         List<String> command = new ArrayList<>(Needs.orSkip(PrivateNetwork::launcher));
         command.addAll(Needs.java(PrivateNetworkTest.class));
@@ -48,12 +50,21 @@ class PrivateNetworkTest {
         switch (arguments[0]) {
             case "drop" -> blocksOneWay(network.drop(VICTIM_TO_SERVER), victim, bystander);
             case "hold" -> blocksOneWay(network.delay(VICTIM_TO_SERVER, Lifetime.FOREVER), victim, bystander);
-            case "delay" -> {
-                Detour detour = network.delay(VICTIM_TO_SERVER, Duration.ofMillis(150));
-                long began = System.nanoTime();
-                assertDelivers(victim.client(), victim.server());
-                assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(150));
-                assertThat(detour.end()).isPositive();
+            case "delay" -> delays(network.delay(VICTIM_TO_SERVER, DELAY), DELAY, victim);
+            case "drop under delay" -> {
+                Detour delay = network.delay(VICTIM_TO_SERVER, DELAY);
+                blocksOneWay(network.drop(VICTIM_TO_SERVER), victim, bystander);
+                delays(delay, DELAY, victim);
+            }
+            case "hold under delay" -> {
+                Detour delay = network.delay(VICTIM_TO_SERVER, DELAY);
+                blocksOneWay(network.delay(VICTIM_TO_SERVER, Lifetime.FOREVER), victim, bystander);
+                delays(delay, DELAY, victim);
+            }
+            case "delay under delay" -> {
+                Detour first = network.delay(VICTIM_TO_SERVER, DELAY);
+                delays(network.delay(VICTIM_TO_SERVER, DELAY), DELAY.multipliedBy(2), victim);
+                delays(first, DELAY, victim);
             }
             default -> {
                 assertThat(network.reset(VICTIM_TO_SERVER)).isEqualTo(1);
@@ -61,6 +72,14 @@ class PrivateNetworkTest {
             }
         }
         assertDelivers(bystander.client(), bystander.server());
+    }
+
+    private static void delays(Detour detour, Duration least, Connection victim)
+            throws IOException, InterruptedException {
+        long began = System.nanoTime();
+        assertDelivers(victim.client(), victim.server());
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(least);
+        assertThat(detour.end()).isPositive();
     }
 
     private static void blocksOneWay(Detour detour, Connection victim, Connection bystander)

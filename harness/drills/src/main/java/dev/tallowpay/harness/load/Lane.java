@@ -106,7 +106,8 @@ final class Lane {
 
     private Dialer dialer(int gateway) {
         LinkMeter meter = link;
-        return meter == null ? world.dialer() : new Dialer(world.dialer(), () -> meter.tap(gateway));
+        return new Dialer(
+                world.dialer(), meter == null ? null : () -> meter.tap(gateway), () -> switchboard.channelTo(gateway));
     }
 
     void start() {

@@ -49,7 +49,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Lanes lanes;
     private final TrialLoad trials;
     private Played played;
-    private OwnConnections.Summary connections = OwnConnections.Summary.NONE;
+    private HeldConnections.Summary connections = HeldConnections.Summary.NONE;
     private volatile @Nullable Session running;
     private boolean closed;
 
@@ -114,14 +114,14 @@ public final class LoadGenerator implements AutoCloseable {
     public void run(Instant start, BooleanSupplier holdOn) throws IOException, InterruptedException {
         trials.end();
         long startAt = world.settings().clock().toMonotonic(HarnessClock.nanosAt(start));
-        try (OwnConnections own = new OwnConnections(world, lanes)) {
+        try (HeldConnections own = new HeldConnections(world, lanes)) {
             own.open(startAt);
             play(startAt, holdOn, own);
             connections = own.summary();
         }
     }
 
-    private void play(long startAt, BooleanSupplier holdOn, OwnConnections own)
+    private void play(long startAt, BooleanSupplier holdOn, HeldConnections own)
             throws IOException, InterruptedException {
         Workload workload = world.workload();
         long endAt = startAt + workload.duration().toNanos();

@@ -88,7 +88,7 @@ class AbortedDrillTest extends DrillFixture {
     }
 
     @Test
-    void aGeneratorOutOfDescriptorsVoidsTheRunAndTheFaultsGoOn() throws IOException, InterruptedException {
+    void aGeneratorOutOfDescriptorsUsesOtherProcessesAndTheFaultsGoOn() throws IOException, InterruptedException {
         Path scenario = Files.writeString(folder.resolve("crowd.yaml"), """
                 topology: tiny
                 warm_up: 6s
@@ -113,14 +113,13 @@ class AbortedDrillTest extends DrillFixture {
                 .start();
         String output = String.join("\n", drill.inputReader().readAllLines());
 
-        assertThat(drill.waitFor()).as(output).isEqualTo(3);
+        // The gateway has the same limit, so the drill may fail on its timing.
+        assertThat(drill.waitFor()).as(output).isIn(0, 1);
         assertThat(output).contains("1 of 1 processes seen stopped", "1 of 1 processes killed");
-        assertThat(report().path("void_causes").toString())
-                .contains("ran out of file descriptors")
-                .doesNotContain("fault");
+        assertThat(report().path("void_causes")).isEmpty();
+        assertThat(report().path("connections").asLong()).isGreaterThan(1_024);
         assertThat(report().at("/promises/durable_once").asText()).isEqualTo("held");
-        assertThat(report().at("/promises/amplification").asText()).isEqualTo("not_run");
-        assertThat(report().at("/promises/recovery").asText()).isEqualTo("not_run");
+        assertThat(report().at("/promises/amplification").asText()).isNotEqualTo("not_run");
     }
 
     private void assertUnproven(String cause) throws IOException {

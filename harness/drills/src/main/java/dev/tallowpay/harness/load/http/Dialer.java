@@ -31,6 +31,7 @@ public final class Dialer {
     private final AtomicInteger open;
     private final AtomicInteger mostOpen;
     private final @Nullable Supplier<ChannelHandler> taps;
+    private final Supplier<@Nullable Channel> overflow;
 
     /** Takes the PEM file that gateways are checked against; without one, the JDK's trust store is used. */
     public Dialer(boolean tls, @Nullable Path trustedCertificate) throws SSLException {
@@ -40,16 +41,23 @@ public final class Dialer {
         open = new AtomicInteger();
         mostOpen = new AtomicInteger();
         taps = null;
+        overflow = () -> null;
     }
 
-    /** Dials and counts as another does, and puts a handler of its own next to each socket. */
-    public Dialer(Dialer other, Supplier<ChannelHandler> taps) {
+    /**
+     * Dials and counts as another does.
+     *
+     * @param taps gives a handler to put next to each socket
+     * @param overflow gives a channel for an HTTP/1.1 connection that this process has no descriptor for
+     */
+    public Dialer(Dialer other, @Nullable Supplier<ChannelHandler> taps, Supplier<@Nullable Channel> overflow) {
         http1Tls = other.http1Tls;
         http2Tls = other.http2Tls;
         sockets = other.sockets;
         open = other.open;
         mostOpen = other.mostOpen;
         this.taps = taps;
+        this.overflow = overflow;
     }
 
     private static SslContext context(@Nullable Path trustedCertificate, String protocol) throws SSLException {
@@ -70,6 +78,11 @@ public final class Dialer {
         return channel.localAddress() instanceof InetSocketAddress local ? local.getPort() : 0;
     }
 
+    /** How many HTTP/1.1 connections this process has descriptors for. */
+    public long room() {
+        return sockets.most(false);
+    }
+
     public int mostOpen() {
         return mostOpen.get();
     }
@@ -83,7 +96,8 @@ public final class Dialer {
         SslContext tls = http2 ? http2Tls : http1Tls;
         ChannelFuture dial = new Bootstrap()
                 .group(loop)
-                .channelFactory((ChannelFactory<Channel>) () -> sockets.open(http2))
+                .channelFactory(
+                        (ChannelFactory<Channel>) () -> http2 ? sockets.open(true) : sockets.open(false, overflow))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
                 .handler(new ChannelInitializer<Channel>() {
                     @Override

@@ -1,10 +1,13 @@
 package dev.tallowpay.harness.load.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
 
 /** Reports what happens on one of a {@link SocketHolder}'s sockets. */
 final class HeldSocket extends ChannelInboundHandlerAdapter {
@@ -38,7 +41,11 @@ final class HeldSocket extends ChannelInboundHandlerAdapter {
     }
 
     private void opened(ChannelHandlerContext context) {
-        holder.report(Note.OPENED, number, Integer.BYTES).writeInt(Dialer.localPort(context.channel()));
+        var local = (InetSocketAddress) context.channel().localAddress();
+        byte[] address = local.getAddress().getHostAddress().getBytes(UTF_8);
+        holder.report(Note.OPENED, number, Integer.BYTES + address.length)
+                .writeInt(local.getPort())
+                .writeBytes(address);
     }
 
     @Override

@@ -9,15 +9,15 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
  * number of a connection, and whatever its kind says.
  */
 enum Note {
-    /** To the holder, with the gateway's index. It is answered in the end by exactly one {@link #ENDED}. */
+    /** To the holder, with the gateway's index and whether to do TLS for HTTP/2. It is answered in the end by exactly one {@link #ENDED}. */
     DIAL,
     /** To the holder. */
     HANG_UP,
-    /** Both ways, with clear text. */
+    /** Both ways, without any TLS that the holder does. */
     BYTES,
     /** To the holder, with the time, after all the other notes of a tick. */
     MARK,
-    /** From the holder, with the local port, once the handshakes are over. */
+    /** From the holder, with the local port and address, once the handshakes are over. */
     OPENED,
     /** From the holder, with whether TCP had connected. The number is free again. */
     ENDED,

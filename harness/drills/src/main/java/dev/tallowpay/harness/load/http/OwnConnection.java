@@ -1,12 +1,13 @@
 package dev.tallowpay.harness.load.http;
 
 import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** An HTTP/2 connection that one device has to itself. Its socket is in a {@link SocketHolder}. */
-public final class OwnConnection implements Wire {
+public final class OwnConnection implements Wire, RemoteSocket {
     /** How the making of a connection ended. */
     public enum Dial {
         OPENED,
@@ -39,7 +40,7 @@ public final class OwnConnection implements Wire {
         this.trunk = trunk;
         this.gateway = gateway;
         this.http2 = http2;
-        number = trunk.dial(this);
+        number = trunk.dial(this, gateway, true);
     }
 
     public int gateway() {
@@ -112,10 +113,11 @@ public final class OwnConnection implements Wire {
         http2.flush(now);
     }
 
-    void opened(int port) {
+    @Override
+    public void opened(InetSocketAddress local) {
         if (state == State.DIALING) {
             state = State.OPEN;
-            http2.opened(this, port);
+            http2.opened(this, local.getPort());
             dialed(Dial.OPENED);
             if (leaving) {
                 http2.leave();
@@ -123,13 +125,15 @@ public final class OwnConnection implements Wire {
         }
     }
 
-    void received(ByteBuf bytes) {
+    @Override
+    public void received(ByteBuf bytes) {
         if (state == State.OPEN) {
             http2.received(bytes);
         }
     }
 
-    void ended(boolean connected) {
+    @Override
+    public void ended(boolean connected) {
         State was = state;
         state = State.ENDED;
         http2.closed();

@@ -95,7 +95,7 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
         int number = note.readInt();
         Channel socket = held.get(number);
         if (kind == Note.DIAL) {
-            dial(number, gateways.get(note.readInt()));
+            dial(number, gateways.get(note.readInt()), note.readBoolean());
         } else if (kind == Note.MARK) {
             // It is not worth a wake-up of its own.
             Note.LAG.write(out(), 0, Long.BYTES).writeLong(System.nanoTime() - note.readLong());
@@ -116,7 +116,7 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void dial(int number, Address to) {
+    private void dial(int number, Address to, boolean http2) {
         HeldSocket reporter = new HeldSocket(this, number);
         Channel socket;
         try {
@@ -125,7 +125,7 @@ public final class SocketHolder extends SimpleChannelInboundHandler<ByteBuf> {
             ended(number, reporter);
             return;
         }
-        if (tls != null) {
+        if (tls != null && http2) {
             // It names no peer, or one device would resume another's session. The device keeps the time.
             SslHandler handler = tls.newHandler(socket.alloc());
             handler.setHandshakeTimeoutMillis(0);

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,22 @@ final class Sockets {
     }
 
     /** Shared connections may go deeper into the reserve, because the final read needs them. */
+    long most(boolean shared) {
+        return free - Math.max(LEAST_RESERVE, free / 16) * (shared ? 1 : 2);
+    }
+
     Channel open(boolean shared) {
-        long reserve = Math.max(LEAST_RESERVE, free / 16) * (shared ? 1 : 2);
-        if (open.get() >= free - reserve) {
-            throw outOfDescriptors(null);
+        return open(shared, () -> null);
+    }
+
+    /** Without a descriptor to spare, it gives any channel that can be had {@code elsewhere}. */
+    Channel open(boolean shared, Supplier<@Nullable Channel> elsewhere) {
+        if (open.get() >= most(shared)) {
+            Channel remote = elsewhere.get();
+            if (remote == null) {
+                throw outOfDescriptors(null);
+            }
+            return remote;
         }
         Channel channel;
         try {

@@ -21,8 +21,8 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connections for devices that each have their own. A process may open only so many sockets, so they
- * are spread over {@link SocketHolder}s. All but {@link #start} and {@link #stop} is for the loop alone.
+ * One event loop's connections for devices that each have their own, and those of HTTP/1.1 that find no
+ * descriptor here. A process may open only so many sockets, so they are spread over {@link SocketHolder}s. All but {@link #start} and {@link #stop} is for the loop alone.
  */
 public final class Switchboard {
     private static final int DIALS_PER_HOLDER = 16;
@@ -87,14 +87,24 @@ public final class Switchboard {
     }
 
     public OwnConnection dial(int gateway) {
+        var connection =
+                new OwnConnection(this, emptiest(), gateway, new Http2Connection(gateways.get(gateway), inbox));
+        dialing++;
+        mostHeld = Math.max(mostHeld, held());
+        return connection;
+    }
+
+    /** A channel that is yet to connect to the gateway; null while there are no holders. */
+    public @Nullable Channel channelTo(int gateway) {
+        return trunks.isEmpty() ? null : new RemoteChannel(emptiest(), gateway);
+    }
+
+    private Trunk emptiest() {
         Trunk emptiest = trunks.getFirst();
         for (Trunk trunk : trunks) {
             emptiest = trunk.size() < emptiest.size() ? trunk : emptiest;
         }
-        var connection = new OwnConnection(this, emptiest, gateway, new Http2Connection(gateways.get(gateway), inbox));
-        dialing++;
-        mostHeld = Math.max(mostHeld, held());
-        return connection;
+        return emptiest;
     }
 
     /** To be called at the end of every tick. */

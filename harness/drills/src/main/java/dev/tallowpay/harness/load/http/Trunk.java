@@ -8,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,7 @@ final class Trunk extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
 
     /** By number. */
-    private final List<@Nullable OwnConnection> connections = new ArrayList<>();
+    private final List<@Nullable RemoteSocket> connections = new ArrayList<>();
 
     private final ArrayDeque<Integer> freeNumbers = new ArrayDeque<>();
     private @Nullable ByteBuf out;
@@ -34,15 +36,15 @@ final class Trunk extends SimpleChannelInboundHandler<ByteBuf> {
         return connections.size() - freeNumbers.size();
     }
 
-    /** Returns the connection's number. */
-    int dial(OwnConnection connection) {
+    /** Returns the connection's number. With {@code http2} the holder does any TLS, and otherwise only TCP. */
+    int dial(RemoteSocket connection, int gateway, boolean http2) {
         if (freeNumbers.isEmpty()) {
             freeNumbers.add(connections.size());
             connections.add(null);
         }
         int number = freeNumbers.remove();
         connections.set(number, connection);
-        tell(Note.DIAL, number, Integer.BYTES).writeInt(connection.gateway());
+        tell(Note.DIAL, number, Integer.BYTES + 1).writeInt(gateway).writeBoolean(http2);
         return number;
     }
 
@@ -66,10 +68,10 @@ final class Trunk extends SimpleChannelInboundHandler<ByteBuf> {
         Note kind = Note.read(note);
         int number = note.readInt();
         switch (kind) {
-            case OPENED -> connection(number).opened(note.readInt());
+            case OPENED -> connection(number).opened(address(note));
             case BYTES -> connection(number).received(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(note)));
             case ENDED -> {
-                OwnConnection ended = connection(number);
+                RemoteSocket ended = connection(number);
                 connections.set(number, null);
                 freeNumbers.add(number);
                 ended.ended(note.readBoolean());
@@ -80,7 +82,12 @@ final class Trunk extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private OwnConnection connection(int number) {
+    private static InetSocketAddress address(ByteBuf note) {
+        int port = note.readInt();
+        return new InetSocketAddress(InetAddress.ofLiteral(note.toString(UTF_8)), port);
+    }
+
+    private RemoteSocket connection(int number) {
         return Objects.requireNonNull(connections.get(number));
     }
 

@@ -10,24 +10,39 @@ import java.util.Objects;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** The connections of the devices that each have their own, as seen from the thread that directs a run. */
-final class OwnConnections implements AutoCloseable {
+/** The connections that other processes hold for the generator, as seen from the thread that directs a run. */
+final class HeldConnections implements AutoCloseable {
     /** What they came to. {@code shortage} is null unless some connection could not be tried. */
     record Summary(long mostHeld, Lag lag, @Nullable String shortage) {
         static final Summary NONE = new Summary(0, new Lag(0, 0), null);
     }
 
+    private static final int PORTS = 65_535;
+
     private final World world;
     private final Lanes lanes;
     private final List<Lane> connected;
+    private final int overflowPerLane;
     private long heldAtZero;
 
-    OwnConnections(World world, Lanes lanes) throws IOException, InterruptedException {
+    HeldConnections(World world, Lanes lanes) throws IOException, InterruptedException {
         this.world = world;
         this.lanes = lanes;
+        overflowPerLane = overflowPerLane(world);
         connected = lanes.each(lane -> lane).stream()
-                .filter(lane -> devices(lane) > 0)
+                .filter(lane -> devices(lane) > 0 || overflowPerLane > 0)
                 .toList();
+    }
+
+    /** The HTTP/1.1 connections that may find no descriptor in this process. */
+    private static int overflowPerLane(World world) {
+        double wanted = world.workload().streams().stream()
+                        .mapToDouble(Stream::mostHttp1Connections)
+                        .sum()
+                / world.settings().parts();
+        double possible = Math.min(wanted, (double) PORTS * world.gateways().size());
+        // Lanes take this process's descriptors as they come, so one may get none.
+        return possible > world.dialer().room() ? (int) Math.ceil(possible / world.lanes()) : 0;
     }
 
     private int devices(Lane lane) {
@@ -47,7 +62,7 @@ final class OwnConnections implements AutoCloseable {
         HolderProcesses processes = HolderProcesses.withinLimits(target.gateways(), target.trustedCertificate());
         for (Lane lane : connected) {
             double rate = world.workload().peakPerSecond() * devices(lane) / world.devices();
-            lane.switchboard.start(processes, processes.neededFor(devices(lane), rate));
+            lane.switchboard.start(processes, processes.neededFor(devices(lane) + overflowPerLane, rate));
         }
         long from = System.nanoTime();
         lanes.each(lane -> {
@@ -70,16 +85,18 @@ final class OwnConnections implements AutoCloseable {
         }
         Histogram lagMicros = new Histogram(2);
         lanes.each(lane -> lane.switchboard.lagMicros().copy()).forEach(lagMicros::add);
-        world.settings()
-                .notes()
-                .accept(String.format(
-                        Locale.ROOT,
-                        "devices held %,d connections at time zero; since then %,d were made, %,d refused, %,d broken off and %,d timed out",
-                        heldAtZero,
-                        dials(Dial.OPENED),
-                        dials(Dial.REFUSED),
-                        dials(Dial.BROKEN_OFF),
-                        dials(Dial.TIMED_OUT)));
+        if (world.workload().populations().stream().anyMatch(Population::ownConnection)) {
+            world.settings()
+                    .notes()
+                    .accept(String.format(
+                            Locale.ROOT,
+                            "devices held %,d connections at time zero; since then %,d were made, %,d refused, %,d broken off and %,d timed out",
+                            heldAtZero,
+                            dials(Dial.OPENED),
+                            dials(Dial.REFUSED),
+                            dials(Dial.BROKEN_OFF),
+                            dials(Dial.TIMED_OUT)));
+        }
         String shortage = lanes.each(lane -> Objects.requireNonNullElse(lane.switchboard.shortage(), "")).stream()
                 .filter(why -> !why.isEmpty())
                 .findFirst()

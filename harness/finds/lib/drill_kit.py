@@ -53,9 +53,8 @@ def reported(command, words, topology, watch=None):
 
 
 def searched(mix):
-    """As a drill takes it: what was held, but at least 0.6 of the most that was served."""
-    found = reported("capacity", ["--mix", mix, "--hold", "4"], None)
-    return max(found["offered_per_s"], *(0.6 * t["goodput_per_s"] for t in found["trials"]))
+    """As a drill takes it: the median of three searches."""
+    return sorted(reported("capacity", ["--mix", mix], None)["offered_per_s"] for _ in range(3))[1]
 
 
 @functools.cache

@@ -35,7 +35,7 @@ final class CapacityCommand implements Callable<Integer> {
     private String mix = "checkout";
 
     @Option(names = "--hold", paramLabel = "SECONDS", description = "How long the rate must be held. Default: 10.")
-    private int holdSeconds = 10;
+    private int holdSeconds = Capacity.DEFAULT_HOLD_S;
 
     @ArgGroup(exclusive = false, heading = MachineOptions.HEADING)
     private @Nullable MachineOptions several;

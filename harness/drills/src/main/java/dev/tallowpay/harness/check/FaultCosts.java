@@ -24,12 +24,14 @@ final class FaultCosts {
     private final Tally tally;
     private final List<Goodput> firstAttempts;
     private final List<Goodput> quickCheckouts;
+    private final List<Goodput> cohorts;
 
     FaultCosts(RunRecord run, Tally tally) {
         this.run = run;
         this.tally = tally;
         Timeline timeline = tally.timeline;
         firstAttempts = Goodput.of(run, timeline::of, Count.GOOD_AT_ONCE, Count.GOOD_CHECKOUTS_AT_ONCE);
+        cohorts = tally.cohorts.nearlyAllGood(run.faults());
         Steps checkouts = timeline.of(Count.ORGANIC_CHECKOUTS);
         quickCheckouts = checkouts.total() == 0
                 ? List.of()
@@ -58,6 +60,7 @@ final class FaultCosts {
                 fault.startUs() / 1e6,
                 fault.endUs() == Faults.FOREVER ? null : fault.endUs() / 1e6,
                 back.seconds(),
+                Goodput.latest(cohorts, fault).seconds(),
                 Goodput.latest(firstAttempts, fault).seconds(),
                 Goodput.latest(quickCheckouts, fault).seconds(),
                 Slice.share(checkouts.finished, checkouts.requests),
@@ -68,6 +71,7 @@ final class FaultCosts {
                 affected.waitS(99),
                 byPopulation(affected.choice),
                 refusals.p99Ms(),
+                refusals.expiredWaiters(),
                 (double) caught.timeouts / Math.max(1, caught.attempts),
                 good.percentileMs(99),
                 good.percentileMs(99.9));

@@ -9,22 +9,27 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Good answers over organic arrivals in every 1 s window, held against a level. */
+/** Good answers over organic arrivals in every 1 s window, held against a level. Faults in a row may be one episode. */
 final class Goodput {
     static final long LIMIT_US = 15_000_000;
 
     private static final double SHARE_OF_PRE_FAULT = 0.9;
     private static final int WINDOW = Timeline.STEPS_PER_S;
+    private static final long WINDOW_US = WINDOW * Timeline.STEP_US;
     private static final int HOLD = 10 * Timeline.STEPS_PER_S;
 
     /**
      * How a recovery went.
      *
      * @param atUs the start of the windows that held; if not {@code seen}, the earliest that it could still be
-     * @param tookUs from the fault's end until then
-     * @param seen whether they were seen to hold for the whole 10 s
+     * @param tookUs from the episode's end until then
+     * @param seen whether they were seen to hold for 10 s, or until the next fault began
      */
     record Return(long atUs, long tookUs, boolean seen) {
+        boolean inTime() {
+            return seen && tookUs <= LIMIT_US;
+        }
+
         /** Null if it never came. */
         @Nullable
         Double seconds() {
@@ -57,54 +62,43 @@ final class Goodput {
         }
     }
 
-    /** Each fault is timed from its own end, whatever other faults are in force meanwhile. */
+    /** The return after the episode that a fault belongs to. */
     Return after(Spell fault) {
+        List<Spell> spells = faults.spells();
+        int position = spells.indexOf(fault);
+        long overUs = Long.MIN_VALUE;
+        for (int last = 0; ; last++) {
+            overUs = Math.max(overUs, spells.get(last).overUs());
+            if (last >= position) {
+                Return back = from(overUs);
+                if (last == spells.size() - 1 || !joins(spells.get(last + 1), overUs, back)) {
+                    return back;
+                }
+            }
+        }
+    }
+
+    /** A fault joins the episode before it if goodput was not yet back, and still had time to be. */
+    private static boolean joins(Spell next, long overUs, Return back) {
+        return next.startUs() < overUs + LIMIT_US && next.startUs() < back.atUs() + WINDOW_US;
+    }
+
+    private Return from(long overUs) {
         int windows = streak.length - 1;
-        for (int step = firstStepAfter(fault); ; step++) {
-            boolean held = holdsFrom(step);
+        for (int step = (int) Math.min(Math.ceilDiv(Math.max(0, overUs), Timeline.STEP_US), windows); ; step++) {
+            boolean held = streak[step] > HOLD - WINDOW || holdsUntilAnotherFault(step);
             if (held || step + streak[step] == windows) {
-                return at(step, fault, held);
-            }
-            Optional<Spell> later = cutShortBy(step);
-            if (later.isPresent()) {
-                // The 10 s are seen once the later fault is over.
-                return at(step, fault, after(later.get()).seen());
+                long atUs = Math.max(overUs, step * Timeline.STEP_US);
+                return new Return(atUs, atUs - overUs, held);
             }
         }
     }
 
-    /** Whether 10 s on end begin within the limit. Unlike {@link #after}, this allows nothing for a later fault. */
-    boolean provenInTime(Spell fault) {
-        return IntStream.range(firstStepAfter(fault), streak.length)
-                .takeWhile(step -> at(step, fault, true).tookUs() <= LIMIT_US)
-                .anyMatch(this::holdsFrom);
-    }
-
-    private int firstStepAfter(Spell fault) {
-        return (int) Math.min(Math.ceilDiv(Math.max(0, fault.overUs()), Timeline.STEP_US), streak.length - 1);
-    }
-
-    private boolean holdsFrom(int step) {
-        return streak[step] > HOLD - WINDOW;
-    }
-
-    /** The fault that began after the first good window from this step on, and that the first bad one saw. */
-    private Optional<Spell> cutShortBy(int step) {
-        if (streak[step] == 0) {
-            return Optional.empty();
-        }
-        long windowUs = WINDOW * Timeline.STEP_US;
-        long badFromUs = (step + streak[step]) * Timeline.STEP_US;
-        return faults.spells().stream()
-                .filter(later -> later.startUs() >= step * Timeline.STEP_US + windowUs
-                        && later.startUs() < badFromUs + windowUs
-                        && later.overUs() >= badFromUs)
-                .findFirst();
-    }
-
-    private static Return at(int step, Spell fault, boolean seen) {
-        long atUs = Math.max(fault.overUs(), step * Timeline.STEP_US);
-        return new Return(atUs, atUs - fault.overUs(), seen);
+    /** Whether a fault began after this step's window, and before the end of the first window that was not good. */
+    private boolean holdsUntilAnotherFault(int step) {
+        long firstEndUs = step * Timeline.STEP_US + WINDOW_US;
+        long badEndUs = firstEndUs + streak[step] * Timeline.STEP_US;
+        return faults.spells().stream().anyMatch(later -> later.startUs() >= firstEndUs && later.startUs() < badEndUs);
     }
 
     /** Null if no window had arrivals. */

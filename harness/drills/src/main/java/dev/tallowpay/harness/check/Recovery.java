@@ -21,7 +21,7 @@ final class Recovery {
 
     final List<FaultResult> results = new ArrayList<>();
 
-    /** What would be a breach, had the generator's stalls or a later fault not been enough to explain it. */
+    /** What would be a breach, had the generator's stalls not been enough to explain it. */
     final List<String> doubts = new ArrayList<>();
 
     private final List<String> broken = new ArrayList<>();
@@ -35,8 +35,7 @@ final class Recovery {
         List<Return> returns =
                 faults.stream().map(fault -> Goodput.latest(goodputs, fault)).toList();
         List<Refusals> refusals = IntStream.range(0, faults.size())
-                .mapToObj(i ->
-                        new Refusals(faults.get(i).startUs(), returns.get(i).atUs()))
+                .mapToObj(i -> new Refusals(faults.get(i), returns.get(i).atUs()))
                 .toList();
         Refusals.gather(run, delays, refusals);
         if (goodputs.isEmpty()) {
@@ -44,7 +43,7 @@ final class Recovery {
         }
         for (int i = 0; i < faults.size(); i++) {
             Spell fault = faults.get(i);
-            if (!goodputs.isEmpty() && !goodputs.stream().allMatch(goodput -> goodput.provenInTime(fault))) {
+            if (!goodputs.isEmpty() && !returns.get(i).inTime()) {
                 explain(fault, returns.get(i), Goodput.latest(asPlanned, fault));
             }
             judge(fault, refusals.get(i));
@@ -54,9 +53,7 @@ final class Recovery {
 
     /** Why the fault's recovery was not proven. */
     private void explain(Spell fault, Return back, Return asPlanned) {
-        if (back.seen() && back.tookUs() <= Goodput.LIMIT_US) {
-            doubts.add(Finding.unjudged(fault.id(), NAME, "another fault came before goodput had held for 10 s"));
-        } else if (asPlanned.seen() && asPlanned.tookUs() <= Goodput.LIMIT_US) {
+        if (asPlanned.inTime()) {
             doubts.add(Finding.doubt(fault.id(), NAME, "goodput dipped"));
         } else if (back.tookUs() > Goodput.LIMIT_US) {
             broken.add(String.format(

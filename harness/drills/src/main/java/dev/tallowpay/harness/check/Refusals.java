@@ -2,6 +2,7 @@ package dev.tallowpay.harness.check;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tallowpay.harness.check.Faults.Spell;
 import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Entry;
 import dev.tallowpay.harness.history.HistoryReader;
@@ -21,17 +22,27 @@ final class Refusals {
     private static final long LIMIT_US = 100_000;
     private static final int SHARES_SHOWN = 6;
 
-    private final long fromUs;
+    /** Callers may be kept waiting on the chance that a fault is no longer than this. */
+    private static final long SHORT_FAULT_US = 10_000_000;
+
+    /** Undoing a fault takes a moment, which does not make a short one long. */
+    private static final long UNDOING_US = 1_000_000;
+
+    /** An attempt that is refused after this share of its deadline has expired. */
+    private static final double EXPIRED_SHARE = 0.9;
+
+    private final Spell fault;
     private final long toUs;
     private final Latencies latencies = new Latencies();
     private final Map<String, Map<String, Long>> slowBy = new LinkedHashMap<>();
+    private long expiredWaiters;
     private long slow;
     private long slowWithoutStalls;
     private long slowestUs;
     private List<String> slowest = List.of();
 
-    Refusals(long fromUs, long toUs) {
-        this.fromUs = fromUs;
+    Refusals(Spell fault, long toUs) {
+        this.fault = fault;
         this.toUs = toUs;
     }
 
@@ -44,7 +55,8 @@ final class Refusals {
                     for (Attempt attempt : story.request.getAttemptsList()) {
                         if (story.request.getCounted() && story.refusal(attempt)) {
                             for (Refusals period : periods) {
-                                if (story.leftUs(attempt) <= period.toUs && story.endedUs(attempt) >= period.fromUs) {
+                                if (story.leftUs(attempt) <= period.toUs
+                                        && story.endedUs(attempt) >= period.fault.startUs()) {
                                     period.add(story, attempt, delays, file.log());
                                 }
                             }
@@ -55,6 +67,10 @@ final class Refusals {
 
     private synchronized void add(Story story, Attempt attempt, Delays delays, LoadLog log) {
         long latencyUs = delays.refusalLatencyUs(story, attempt);
+        if (latencyUs > LIMIT_US && expiredInLongFault(story, attempt)) {
+            expiredWaiters++;
+            return;
+        }
         latencies.add(latencyUs);
         if (latencyUs <= LIMIT_US) {
             return;
@@ -72,6 +88,18 @@ final class Refusals {
             slowest = new HistoryText(log)
                     .lines(Entry.newBuilder().setRequest(story.request).build());
         }
+    }
+
+    /** Whether it began to wait while the fault could still have been a short one, and waited its deadline out. */
+    private boolean expiredInLongFault(Story story, Attempt attempt) {
+        long shortUntilUs = fault.startUs() + SHORT_FAULT_US;
+        return fault.endUs() > shortUntilUs + UNDOING_US
+                && story.leftUs(attempt) < shortUntilUs
+                && attempt.getTookUs() >= EXPIRED_SHARE * attempt.getBudgetMs() * 1_000;
+    }
+
+    long expiredWaiters() {
+        return expiredWaiters;
     }
 
     private void countSlow(String by, String value) {

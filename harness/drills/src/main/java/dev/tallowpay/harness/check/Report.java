@@ -83,7 +83,8 @@ public record Report(
      *
      * @param endS null if the fault is permanent
      * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
-     * @param firstAttemptRecoveryS the same, without answers to retries
+     * @param recovery999S until 99.9% of new checkouts are good at once, in every store group and population
+     * @param firstAttemptRecoveryS as {@code recoveryS}, without answers to retries
      * @param latencyRecoveryS until 95% of new checkouts stay under 250 ms
      * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
      * @param checkoutsFinishedP50S how long those of them took that got an answer, retries included
@@ -91,6 +92,7 @@ public record Report(
      * @param waitP50S of the affected checkouts; an unfinished one counts as its whole patience; null if there were none
      * @param populations the affected checkouts, by population
      * @param refusalP99Ms from the fault's start until recovery
+     * @param expiredWaiters attempts that began to wait in the first 10 s of a longer fault, and expired
      * @param timeoutShare the share that timed out, of the attempts of requests that began during the fault
      */
     public record FaultResult(
@@ -100,6 +102,7 @@ public record Report(
             double startS,
             @Nullable Double endS,
             @Nullable Double recoveryS,
+            @JsonProperty("recovery_999_s") @Nullable Double recovery999S,
             @Nullable Double firstAttemptRecoveryS,
             @Nullable Double latencyRecoveryS,
             @Nullable Double checkoutsFinishedShare,
@@ -110,6 +113,7 @@ public record Report(
             @JsonProperty("wait_p99_s") @Nullable Double waitP99S,
             Map<String, Shoppers> populations,
             @JsonProperty("refusal_p99_ms") double refusalP99Ms,
+            long expiredWaiters,
             double timeoutShare,
             @JsonProperty("p99_ms") double p99Ms,
             @JsonProperty("p999_ms") double p999Ms) {}

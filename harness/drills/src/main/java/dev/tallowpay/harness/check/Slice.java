@@ -11,18 +11,19 @@ import org.jspecify.annotations.Nullable;
 final class Slice {
     record Window(long fromUs, long toUs) {}
 
-    /** A null name, or an empty set, chooses all. */
+    /** A null name, or an empty set, chooses all. A request is in {@code storeGroups} if both its parties are. */
     record Choice(
             List<Window> windows,
             Set<Kind> kinds,
             @Nullable String stream,
-            @Nullable String population) {
+            @Nullable String population,
+            Set<Integer> storeGroups) {
         static Choice of(long fromUs, long toUs, Kind... kinds) {
-            return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null);
+            return new Choice(List.of(new Window(fromUs, toUs)), Set.of(kinds), null, null, Set.of());
         }
 
         Choice from(String onlyPopulation) {
-            return new Choice(windows, kinds, stream, onlyPopulation);
+            return new Choice(windows, kinds, stream, onlyPopulation, storeGroups);
         }
 
         double seconds() {
@@ -32,12 +33,15 @@ final class Slice {
                     / 1e6;
         }
 
-        boolean takes(Story story) {
+        boolean takes(Story story, StoreGroups groups) {
             for (Window window : windows) {
                 if (story.plannedUs >= window.fromUs() && story.plannedUs < window.toUs()) {
                     return (kinds.isEmpty() || kinds.contains(story.kind))
                             && (stream == null || stream.equals(story.stream.name()))
-                            && (population == null || population.equals(story.stream.population()));
+                            && (population == null || population.equals(story.stream.population()))
+                            && (storeGroups.isEmpty()
+                                    || (storeGroups.contains(groups.of(story.request.getShopper()))
+                                            && storeGroups.contains(groups.of(story.request.getCounterpart()))));
                 }
             }
             return false;
@@ -60,12 +64,15 @@ final class Slice {
     long writeAttemptsInDoubt;
     long timeouts;
 
-    Slice(Choice choice) {
+    private final StoreGroups groups;
+
+    Slice(Choice choice, StoreGroups groups) {
+        this.groups = groups;
         this.choice = choice;
     }
 
     void add(Story story, Result result, Delays delays) {
-        if (!choice.takes(story)) {
+        if (!choice.takes(story, groups)) {
             return;
         }
         requests++;

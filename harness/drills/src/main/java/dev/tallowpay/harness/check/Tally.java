@@ -9,6 +9,7 @@ import java.util.Objects;
 /** The counts that one pass over some history files gathers. Each thread has its own; they are added up. */
 final class Tally {
     final Timeline timeline;
+    final Cohorts cohorts;
     long entries;
     long requests;
     long acknowledgedWrites;
@@ -23,8 +24,13 @@ final class Tally {
 
     Tally(RunRecord run, Delays delays, List<Choice> choices) {
         timeline = new Timeline(run, delays);
+        StoreGroups groups = new StoreGroups(run);
+        cohorts = new Cohorts(timeline.steps, groups);
         this.delays = delays;
-        slices = choices.stream().distinct().map(Slice::new).toArray(Slice[]::new);
+        slices = choices.stream()
+                .distinct()
+                .map(choice -> new Slice(choice, groups))
+                .toArray(Slice[]::new);
         for (Slice slice : slices) {
             byChoice.put(slice.choice, slice);
         }
@@ -33,6 +39,7 @@ final class Tally {
     void count(Story story, boolean correct) {
         Result result = Result.of(story, correct);
         timeline.add(story, result);
+        cohorts.add(story, result);
         for (Slice slice : slices) {
             slice.add(story, result, delays);
         }
@@ -40,6 +47,7 @@ final class Tally {
 
     void add(Tally other) {
         timeline.add(other.timeline);
+        cohorts.add(other.cohorts);
         for (int i = 0; i < slices.length; i++) {
             slices[i].add(other.slices[i]);
         }

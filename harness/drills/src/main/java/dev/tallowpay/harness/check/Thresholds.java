@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.check;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tallowpay.harness.check.Report.FaultResult;
 import dev.tallowpay.harness.check.Slice.Choice;
 import dev.tallowpay.harness.check.Slice.Window;
@@ -40,7 +42,7 @@ final class Thresholds {
                         .filter(spell -> spell.id().equals(threshold.during()))
                         .map(spell -> new Window(Math.max(from, spell.startUs()), Math.min(to, spell.endUs())))
                         .toList();
-        return new Choice(windows, threshold.kinds(), threshold.stream(), threshold.population());
+        return new Choice(windows, threshold.kinds(), threshold.stream(), threshold.population(), threshold.groups());
     }
 
     Finding judge(Threshold threshold) {
@@ -75,6 +77,7 @@ final class Thresholds {
             case WAIT_P99_S -> slice.waitS(99);
             case RECOVERY_S -> slowest(threshold, FaultResult::recoveryS);
             case FIRST_ATTEMPT_RECOVERY_S -> slowest(threshold, FaultResult::firstAttemptRecoveryS);
+            case RECOVERY_999_S -> slowest(threshold, FaultResult::recovery999S);
             case LATENCY_RECOVERY_S -> slowest(threshold, FaultResult::latencyRecoveryS);
             case WORST_SECOND_SHARE ->
                 Goodput.worstShare(tally.timeline.of(Count.GOOD), tally.timeline.of(Count.ORGANIC));
@@ -115,6 +118,15 @@ final class Thresholds {
         }
         add(words, "in stream ", threshold.stream());
         add(words, "from ", threshold.population());
+        add(
+                words,
+                "in store group ",
+                threshold.groups().isEmpty()
+                        ? null
+                        : threshold.groups().stream()
+                                .sorted()
+                                .map(String::valueOf)
+                                .collect(joining(", ")));
         add(words, "during ", threshold.during());
         add(words, "after ", threshold.fromS() == null ? null : number(threshold.fromS()) + " s");
         add(words, "before ", threshold.toS() == null ? null : number(threshold.toS()) + " s");

@@ -26,10 +26,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 
 /** Measures the highest open-loop rate that a cluster holds with 99.9% good answers and p99 of 50 ms at most. */
 public final class Capacity {
-    private static final Duration QUICK_CONFIRMATION = Duration.ofSeconds(4);
+    public static final int DEFAULT_HOLD_S = 10;
+
+    private static final int SEARCHES = 3;
 
     private Capacity() {}
 
@@ -55,28 +58,39 @@ public final class Capacity {
         return found;
     }
 
-    /** A quicker measurement, on a cluster of its own, that leaves no record. */
-    static double estimate(Topology topology, String mix, Path out, Consumer<String> notes)
+    /** The rate that a drill's 100% stands for: the median of three searches, each on a cluster of its own. */
+    static double forDrills(Topology topology, String mix, Path out, Consumer<String> notes)
             throws IOException, InterruptedException {
-        notes.accept("measuring capacity first; --capacity skips this");
-        Path scratch = Files.createTempDirectory(Files.createDirectories(out), "capacity");
-        try {
-            Measurement found = search(Placing.alone(topology, scratch), mix, QUICK_CONFIRMATION, false, notes);
-            if (!found.held().held()) {
-                throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
+        double[] found = new double[SEARCHES];
+        for (int i = 0; i < SEARCHES; i++) {
+            notes.accept("measuring capacity, search " + (i + 1) + " of " + SEARCHES + "; --capacity skips this");
+            Path scratch = Files.createTempDirectory(Files.createDirectories(out), "capacity");
+            try {
+                found[i] = search(
+                                Placing.alone(topology, scratch), mix, Duration.ofSeconds(DEFAULT_HOLD_S), false, notes)
+                        .held()
+                        .offeredPerS();
+            } finally {
+                Folders.delete(scratch);
             }
-            notes.accept(String.format(
-                    Locale.ROOT, "capacity is %,.0f requests/s", found.held().offeredPerS()));
-            if (found.forDrillsPerS() > found.held().offeredPerS()) {
-                notes.accept(String.format(
-                        Locale.ROOT,
-                        "that is far below what the cluster served; is the machine busy? Using %,.0f",
-                        found.forDrillsPerS()));
-            }
-            return Math.round(found.forDrillsPerS());
-        } finally {
-            Folders.delete(scratch);
         }
+        return median(found, notes);
+    }
+
+    /** A search in which no rate was held counts as 0. */
+    static double median(double[] found, Consumer<String> notes) throws IOException {
+        double[] sorted = DoubleStream.of(found).sorted().toArray();
+        double median = sorted[sorted.length / 2];
+        if (median == 0) {
+            throw new IOException("no rate was held with p99 within 50 ms; is the machine busy?");
+        }
+        notes.accept(String.format(
+                Locale.ROOT,
+                "capacity is %,.0f requests/s; the searches found %,.0f to %,.0f",
+                median,
+                sorted[0],
+                sorted[sorted.length - 1]));
+        return (double) Math.round(median);
     }
 
     private static Measurement search(
@@ -111,6 +125,7 @@ public final class Capacity {
                 "capacity",
                 PolicyName.COORDINATED.label(),
                 stage.size(),
+                stage.storeGroups(),
                 "",
                 List.of(),
                 List.of(),

@@ -59,7 +59,7 @@ public final class Drill {
                     "the scenario's rates are shares of capacity; on several machines, give --capacity");
         }
         Scenario scenario = scenario(options);
-        return Capacity.estimate(scenario.topology(), options.scenario(), options.out(), notes);
+        return Capacity.forDrills(scenario.topology(), options.scenario(), options.out(), notes);
     }
 
     static Scenario scenario(DrillOptions options) throws IOException {

@@ -23,18 +23,6 @@ public record Measurement(
         double generatorCpuUsPerRequest,
         List<Trial> trials) {
 
-    /** On a quiet machine, about 0.8 of the most that is served in any trial is also held. */
-    private static final double LEAST_OF_SERVED = 0.6;
-
-    /**
-     * The rate that a drill's 100% stands for. A machine that keeps pausing holds p99 only at a small part of what it can
-     * serve, and three times that would be no overload.
-     */
-    double forDrillsPerS() {
-        double served = trials.stream().mapToDouble(Trial::goodputPerS).max().orElse(0);
-        return Math.max(held.offeredPerS(), LEAST_OF_SERVED * served);
-    }
-
     /** Whether the misses that ended the search were the generator's. */
     boolean limitedByGenerator() {
         return trials.reversed().stream().limit(CapacitySearch.TRIES).allMatch(Trial::generatorLagged);

@@ -131,6 +131,7 @@ final class Run {
                 scenario.name(),
                 options.policy().label(),
                 stage.size(),
+                stage.storeGroups(),
                 options.replay(),
                 timeline.spells(),
                 scenario.thresholds().apply(capacityPerS()),

@@ -40,6 +40,7 @@ final class Stage implements AutoCloseable {
     private final HarnessClock clock;
     private final Shim shim;
     private final Fleet fleet;
+    private final int storeGroups;
 
     /** @param cluster made in {@link #clusterDir} */
     Stage(Cluster cluster, Part part, PolicyName policy, List<FaultPlan> faults, CoreSplit cores)
@@ -47,6 +48,7 @@ final class Stage implements AutoCloseable {
         this.part = part;
         this.policy = policy;
         this.faults = faults;
+        this.storeGroups = cluster.topology().shards();
         this.clock = HarnessClock.anchor(part.index());
         this.shim = new Shim(scratch(part).resolve("shim"));
         Map<String, Map<String, String>> environments = new HashMap<>();
@@ -111,6 +113,11 @@ final class Stage implements AutoCloseable {
             nodes.put(tier.label(), fleet.cluster().topology().tier(tier).nodes());
         }
         return nodes;
+    }
+
+    /** Before any growth. */
+    int storeGroups() {
+        return storeGroups;
     }
 
     Fleet fleet() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What was done to the cluster on one machine. Times are seconds since the run's start.
  *
  * @param nodes the whole cluster's size, by tier
+ * @param storeGroups when the run began
  * @param replay the command that runs the same drill again
  * @param cpu CPU time of this machine's nodes, about once a second; it never falls, even if one dies
  * @param voidCauses why the run proves nothing, such as a fault that did not take hold
@@ -20,6 +21,7 @@ public record DrillLog(
         String scenario,
         String policy,
         Map<String, Integer> nodes,
+        int storeGroups,
         String replay,
         List<Fault> faults,
         List<Threshold> thresholds,

@@ -1,5 +1,7 @@
 package dev.tallowpay.harness.history;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A limit of the user's own, on the requests that began in a window of time.
  *
  * @param kinds empty for all
+ * @param groups store groups that hold both parties of a request; empty for all
  * @param during a fault's id: only requests that began while it held. For {@link Metric#RECOVERY_S},
  *     the fault to look at; null means the worst.
  * @param fromS seconds since the run's start; null for the start
@@ -19,6 +22,7 @@ public record Threshold(
         @Nullable String stream,
         @Nullable String population,
         Set<Kind> kinds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Integer> groups,
         @Nullable String during,
         @Nullable Double fromS,
         @Nullable Double toS) {
@@ -47,7 +51,9 @@ public record Threshold(
         WAIT_P99_S,
         /** As in the recovery promise. Takes no stream, population, kind or window. */
         RECOVERY_S,
-        /** The same, without answers to retries. */
+        /** The same, for 99.9% of new checkouts in the worst store group and the worst population. */
+        RECOVERY_999_S,
+        /** As {@link #RECOVERY_S}, without answers to retries. */
         FIRST_ATTEMPT_RECOVERY_S,
         /** Likewise, until 95% of new checkouts stay under 250 ms. */
         LATENCY_RECOVERY_S,
@@ -65,6 +71,7 @@ public record Threshold(
 
     public Threshold {
         kinds = Set.copyOf(kinds);
+        groups = Set.copyOf(groups);
         if (min == null && max == null) {
             throw new IllegalArgumentException("a threshold needs a min or a max");
         }

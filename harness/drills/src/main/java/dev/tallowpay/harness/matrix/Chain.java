@@ -10,6 +10,9 @@ public record Chain(List<Case> cases) {
     /** Recovery is judged over 11 s, and a fault can overrun its time a little. */
     private static final int PROOF_S = 13;
 
+    /** A case that is not back in its 15 s must fail, and not be one episode with the next. */
+    private static final int LEAST_PAUSE_S = 17;
+
     /** Nodes start cold in most storms and in every case with a goal above this. */
     private static final int WARM_GOAL_S = 2;
 
@@ -67,6 +70,6 @@ public record Chain(List<Case> cases) {
     }
 
     private static int pauseS(Case each) {
-        return PROOF_S + (each.recoveryGoalS() > WARM_GOAL_S ? COLD_ALLOWANCE_S : each.recoveryGoalS());
+        return each.recoveryGoalS() > WARM_GOAL_S ? PROOF_S + COLD_ALLOWANCE_S : LEAST_PAUSE_S;
     }
 }

@@ -146,9 +146,10 @@ public final class ReportPage {
                         ? Text.format("from %.1f s", fault.startS())
                         : Text.format("%.1f to %.1f s", fault.startS(), fault.endS()),
                 Html.of(
-                        "%s<div class='quiet'>first attempts %s<br>latency %s</div>",
+                        "%s<div class='quiet'>first attempts %s<br>99.9%% of them %s<br>latency %s</div>",
                         Text.recovery(fault.recoveryS()),
                         Text.recovery(fault.firstAttemptRecoveryS()),
+                        Text.recovery(fault.recovery999S()),
                         Text.recovery(fault.latencyRecoveryS())),
                 Html.of(
                         "%s<div class='quiet'>median %s</div>",
@@ -157,7 +158,11 @@ public final class ReportPage {
                         "%s<div class='quiet'>of %s</div>",
                         Text.share(fault.checkoutsFinishedShare()), Text.count((double) fault.checkouts())),
                 Text.count((double) fault.checkoutsLost()),
-                Text.millis(fault.refusalP99Ms()),
+                fault.expiredWaiters() == 0
+                        ? Text.millis(fault.refusalP99Ms())
+                        : Html.of(
+                                "%s<div class='quiet'>apart from %s who waited and expired</div>",
+                                Text.millis(fault.refusalP99Ms()), Text.count((double) fault.expiredWaiters())),
                 Text.share(fault.timeoutShare()));
     }
 

@@ -40,13 +40,14 @@ public final class Summary {
         return String.format(
                 Locale.ROOT,
                 """
-                Fault %s at %.1f s: recovery %s (first attempts %s, latency %s); shoppers waited %s at the median, %s at p99
-                    %s of its %,d checkouts finished, %,d lost in all; refusal p99 %.1f ms; %.1f%% of attempts timed out
+                Fault %s at %.1f s: recovery %s (first attempts %s, 99.9%% of them %s, latency %s); shoppers waited %s at the median, %s at p99
+                    %s of its %,d checkouts finished, %,d lost in all; refusal p99 %.1f ms; %s%.1f%% of attempts timed out
                 """,
                 fault.id(),
                 fault.startS(),
                 Text.recovery(fault.recoveryS()),
                 Text.recovery(fault.firstAttemptRecoveryS()),
+                Text.recovery(fault.recovery999S()),
                 Text.recovery(fault.latencyRecoveryS()),
                 Text.duration(fault.waitP50S()),
                 Text.duration(fault.waitP99S()),
@@ -54,6 +55,9 @@ public final class Summary {
                 fault.checkouts(),
                 fault.checkoutsLost(),
                 fault.refusalP99Ms(),
+                fault.expiredWaiters() == 0
+                        ? ""
+                        : Text.format("%,d expired while they waited; ", fault.expiredWaiters()),
                 100 * fault.timeoutShare());
     }
 

@@ -109,7 +109,7 @@ public final class ScenarioReader {
         Duration duration = duration(root, faults);
         Rates nominal = Rates.nominal();
         Workload workload = new WorkloadReader(nominal).read(root, seed, duration);
-        ThresholdReader.read(root, workload, faults, nominal);
+        ThresholdReader.read(root, workload, faults, nominal, topology.shards());
         return new Scenario(
                 Path.of(nameOrFile).getFileName().toString().replaceFirst("\\.ya?ml$", ""),
                 topology,
@@ -118,7 +118,7 @@ public final class ScenarioReader {
                 capacity -> new WorkloadReader(new Rates(capacity)).read(root, seed, duration),
                 nominal.usedCapacity(),
                 faults,
-                capacity -> ThresholdReader.read(root, workload, faults, new Rates(capacity)),
+                capacity -> ThresholdReader.read(root, workload, faults, new Rates(capacity), topology.shards()),
                 root.optional("expects_refusals").map(YamlValue::asBoolean).orElse(false),
                 root.optional("supervisor").map(ScenarioReader::supervision),
                 root.optional("autoscaler").map(ScenarioReader::scaling));

@@ -16,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class ThresholdReader {
     private ThresholdReader() {}
 
-    static List<Threshold> read(YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates) {
+    static List<Threshold> read(YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates, int storeGroups) {
         return root.optional("thresholds").map(YamlValue::asList).orElse(List.of()).stream()
-                .map(value -> threshold(value, root, workload, faults, rates))
+                .map(value -> threshold(value, root, workload, faults, rates, storeGroups))
                 .toList();
     }
 
     private static Threshold threshold(
-            YamlValue value, YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates) {
-        Fields fields =
-                Fields.of(value, "metric", "min", "max", "stream", "population", "kind", "during", "from", "to");
+            YamlValue value, YamlMap root, Workload workload, List<FaultPlan> faults, Rates rates, int storeGroups) {
+        Fields fields = Fields.of(
+                value, "metric", "min", "max", "stream", "population", "kind", "group", "during", "from", "to");
         YamlMap map = fields.map();
         Threshold.Metric metric = map.required("metric").asEnum(Threshold.Metric.class);
         requireMeasurable(map, metric, root, faults);
@@ -51,6 +51,9 @@ final class ThresholdReader {
                 map.optional("kind").map(Fields::oneOrMore).orElse(List.of()).stream()
                         .map(kind -> kind.asEnum(Kind.class))
                         .collect(Collectors.toSet()),
+                map.optional("group").map(Fields::oneOrMore).orElse(List.of()).stream()
+                        .map(group -> group.asInt(0, storeGroups - 1))
+                        .collect(Collectors.toSet()),
                 name(
                         map,
                         "during",
@@ -61,7 +64,8 @@ final class ThresholdReader {
 
     private static void requireMeasurable(YamlMap map, Threshold.Metric metric, YamlMap root, List<FaultPlan> faults) {
         String needed = switch (metric) {
-            case RECOVERY_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S -> faults.isEmpty() ? "a fault" : "";
+            case RECOVERY_S, RECOVERY_999_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
+                faults.isEmpty() ? "a fault" : "";
             case RESTARTS -> root.has("supervisor") ? "" : "a supervisor";
             case SCALING_MOVES -> root.has("autoscaler") ? "" : "an autoscaler";
             default -> "";
@@ -70,10 +74,10 @@ final class ThresholdReader {
             throw map.required("metric").error("can be measured only in a scenario with " + needed);
         }
         List<String> ignored = switch (metric) {
-            case RECOVERY_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
-                List.of("stream", "population", "kind", "from", "to");
+            case RECOVERY_S, RECOVERY_999_S, FIRST_ATTEMPT_RECOVERY_S, LATENCY_RECOVERY_S ->
+                List.of("stream", "population", "kind", "group", "from", "to");
             case RESTARTS, SCALING_MOVES, MEMORY_GROWTH, SETTLEMENT_LAG_S, WORST_SECOND_SHARE ->
-                List.of("stream", "population", "kind", "from", "to", "during");
+                List.of("stream", "population", "kind", "group", "from", "to", "during");
             default -> List.of();
         };
         for (String key : ignored) {

@@ -49,6 +49,7 @@ final class Planted {
     final List<String> voidCauses = new ArrayList<>();
     String policy = "coordinated";
     int parts = 1;
+    int storeGroups = 1;
     double durationS;
     Lag lag = new Lag(1, 2);
     String auditFailure = "";
@@ -235,6 +236,7 @@ final class Planted {
                         "planted",
                         policy,
                         size,
+                        storeGroups,
                         "",
                         faults,
                         thresholds,

@@ -13,6 +13,7 @@ import dev.tallowpay.harness.history.Attempt;
 import dev.tallowpay.harness.history.Delay;
 import dev.tallowpay.harness.history.DrillLog.ClientLink;
 import dev.tallowpay.harness.history.Kind;
+import dev.tallowpay.harness.history.Names;
 import dev.tallowpay.harness.history.Said;
 import dev.tallowpay.harness.history.Threshold;
 import dev.tallowpay.harness.history.Threshold.Metric;
@@ -24,6 +25,7 @@ import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.WorkObserver.Upkeep;
 import dev.tallowpay.rpc.WorkObserver.Work;
+import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,12 +138,27 @@ class TimedRunTest {
     }
 
     @Test
-    void aProofThatTheNextFaultPutsOffBeyondTheLimitIsNoProof() throws IOException {
+    void goodputThatStaysUntilTheNextFaultIsBack() throws IOException {
         run.fault("second", 15, 27);
         Report report = play(40, atS -> outageUntil(atS < 15 ? 9 : 27).accept(atS));
-        assertThat(report.promises()).containsEntry("recovery", Status.NOT_RUN);
-        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
-        assertThat(report.voidCauses()).singleElement().asString().startsWith("stall: ");
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(0.0, 0.0);
+        assertThat(report.verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
+    void goodputThatFallsAgainBeforeTheNextFaultWasNotBack() throws IOException {
+        run.fault("second", 25, 27);
+        Report report = play(40, atS -> outageUntil(atS < 17 ? 9 : 27).accept(atS));
+        assertThat(Planted.evidence(report)).contains("stall: goodput was not back");
+        assertThat(report.verdict()).isEqualTo(Verdict.FAIL);
+    }
+
+    @Test
+    void theLastFaultNeedsItsFullTenSeconds() throws IOException {
+        run.fault("second", 15, 27);
+        Report report = play(36, atS -> outageUntil(atS < 15 ? 9 : 27).accept(atS));
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(0.0, null);
+        assertThat(report.verdict()).isEqualTo(Verdict.FAIL);
     }
 
     @Test
@@ -152,11 +169,78 @@ class TimedRunTest {
     }
 
     @Test
-    void aSecondFaultNeitherStopsTheClockNorResetsIt() throws IOException {
+    void aFaultThatComesBeforeGoodputIsBackMakesOneEpisode() throws IOException {
         run.fault("second", 19, 20);
         Report report = play(40, outageUntil(30));
-        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(20.9, 9.9);
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(9.9, 9.9);
+        assertThat(report.verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
+    void anEpisodeHasOnlyFifteenSecondsFromItsLaterEnd() throws IOException {
+        run.fault("within", 6, 7);
+        Report report = play(40, outageUntil(25));
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(15.9, 15.9);
         assertThat(Planted.broken(report)).containsExactly("recovery");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // The fault's end; when the slow refusals were sent; how long they took; the verdict; how many are apart.
+        "45, 14, 29.9, PASS, 500",
+        "45, 15, 29.9, FAIL, 0",
+        "45, 14, 20, FAIL, 0",
+        "15.2, 14, 29.9, FAIL, 0"
+    })
+    void onlyWhoeverWaitedFromTheFirstTenSecondsOfALongFaultAndExpiredIsApart(
+            double endS, double sentS, double tookS, Verdict verdict, long apart) throws IOException {
+        run.faults.clear();
+        run.fault("long", 5, endS);
+        Report report = play(56, atS -> {
+            if (atS >= sentS && atS < sentS + 1) {
+                run.checkout(atS, refused().setBudgetMs(30_000).setTookUs(RunRecord.micros(tookS)));
+            } else {
+                outageUntil(endS).accept(atS);
+            }
+        });
+        assertThat(report.verdict()).isEqualTo(verdict);
+        assertThat(report.faults().getFirst().expiredWaiters()).isEqualTo(apart);
+    }
+
+    @Test
+    void aSmallPopulationThatStillSuffersSetsTheTimeToNearlyAll() throws IOException {
+        IntStream.range(9, 20).forEach(atS -> run.checkout(atS, refused()).setStream(Planted.FOREIGN_STREAM));
+        FaultResult fault = play(35, outageUntil(9)).faults().getFirst();
+        assertThat(fault.firstAttemptRecoveryS()).isZero();
+        assertThat(fault.recovery999S()).isCloseTo(10.1, within(1e-9));
+    }
+
+    @Test
+    void soDoesOneStoreGroupAndAThresholdCanLeaveItOut() throws IOException {
+        run.storeGroups = 2;
+        Placement placement = new Placement(2);
+        int annsGroup = placement.shardOf(Names.subject(Planted.ANN));
+        assertThat(placement.shardOf(Names.subject(Planted.SHOP))).isEqualTo(annsGroup);
+        int stranger = IntStream.range(2, 100)
+                .map(Names::shopper)
+                .filter(shopper -> placement.shardOf(Names.subject(shopper)) != annsGroup)
+                .findFirst()
+                .orElseThrow();
+        // One in 1,500 of all checkouts, and all of its own group's.
+        IntStream.range(9, 20).forEach(atS -> run.checkout(atS, refused()).setShopper(stranger));
+        for (Set<Integer> groups : List.of(Set.of(annsGroup), Set.of(0, 1))) {
+            run.thresholds.add(
+                    new Threshold(Metric.GOOD_SHARE, 1.0, null, null, null, Set.of(), groups, null, 9.0, null));
+        }
+
+        Report report = play(35, outageUntil(9).andThen(atS -> {
+            for (int i = 0; atS >= 9 && i < 2; i++) {
+                order(atS, charged(++orders));
+            }
+        }));
+
+        assertThat(report.faults().getFirst().recovery999S()).isCloseTo(10.1, within(1e-9));
+        assertThat(Planted.broken(report)).containsExactly("good_share in store group 0, 1 after 9 s");
     }
 
     @Test
@@ -427,9 +511,10 @@ class TimedRunTest {
 
     @Test
     void checkoutsFinishOnlyWithinTheirCallersPatience() throws IOException {
+        run.thresholds.add(new Threshold(
+                Metric.FINISHED_SHARE, 0.99, null, null, "ours", Set.of(), Set.of(), "stall", null, null));
         run.thresholds.add(
-                new Threshold(Metric.FINISHED_SHARE, 0.99, null, null, "ours", Set.of(), "stall", null, null));
-        run.thresholds.add(new Threshold(Metric.P99_MS, null, 50.0, "rude", null, Set.of(), null, null, null));
+                new Threshold(Metric.P99_MS, null, 50.0, "rude", null, Set.of(), Set.of(), null, null, null));
         Report report = play(20, atS -> {
             if (atS >= 5 && atS < 9) {
                 order(atS, refused(), charged(++orders).setPlannedUs(atS < 8 ? 29_000_000 : 31_000_000));

@@ -1,11 +1,11 @@
 package dev.tallowpay.harness.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.harness.load.Trial;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,15 +95,12 @@ class CapacitySearchTest {
     }
 
     @Test
-    void aLowResultMakesNoDrillEasy() {
-        Trial served = trial(100_000, false, false);
-
-        assertThat(forDrills(trial(80_000, true, false), served)).isEqualTo(80_000);
-        assertThat(forDrills(trial(15_000, true, false), served)).isEqualTo(60_000);
-    }
-
-    private static double forDrills(Trial held, Trial other) {
-        return new Measurement(8, 2, held, 0, Map.of(), 0, List.of(other, held)).forDrillsPerS();
+    void oneStraySearchDoesNotSetADrillsLoad() throws IOException {
+        assertThat(Capacity.median(new double[] {80_000, 15_000, 82_000}, _ -> {}))
+                .isEqualTo(80_000);
+        assertThat(Capacity.median(new double[] {0, 90_000, 70_000}, _ -> {})).isEqualTo(70_000);
+        assertThatThrownBy(() -> Capacity.median(new double[] {0, 90_000, 0}, _ -> {}))
+                .hasMessageContaining("no rate was held");
     }
 
     private static Optional<Trial> find(CapacitySearch.Trials trials) throws Exception {

@@ -248,6 +248,35 @@
       </build>
     </profile>
     <profile>
+      <!-- For before each commit: all is compiled and linted, but no cluster is started, and the longest tests are left out. -->
+      <id>quick</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <forkCount>0.375C</forkCount>
+              <excludes>
+                <exclude>**/*$*</exclude>
+                <exclude>dev/tallowpay/system/**</exclude>
+                <exclude>**/admission/AmplificationTest</exclude>
+                <exclude>**/admission/ShoppersWaitTest</exclude>
+                <exclude>**/load/LoadGeneratorTest</exclude>
+                <exclude>**/replica/MembershipTest</exclude>
+                <exclude>**/replica/ProbationTest</exclude>
+                <exclude>**/replica/RepairTest</exclude>
+                <exclude>**/replica/ReplicaTest</exclude>
+                <exclude>**/replica/WatermarkTest</exclude>
+                <exclude>**/sim/MembershipSimulationTest</exclude>
+                <exclude>**/state/MoveSimulationTest</exclude>
+                <exclude>**/state/OutOfInodesTest</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <id>lint</id>
       <build>
         <plugins>

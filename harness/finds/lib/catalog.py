@@ -34,6 +34,27 @@ def disagreements(marks, every):
     ]
 
 
+def untested(marks, every):
+    """Each script of a fixed bug names the Java tests that stand for it in CI, and those exist."""
+    fixed, root = rows("fixed.txt"), FINDS.parent.parent
+    tests = {"-"} | {
+        path.stem
+        for sources in ("*/*/src/test", "*/*/*/src/test")
+        for path in root.glob(f"{sources}/**/*Test.java")
+    }
+    closed = [name for name in every if name not in marks]
+    return [
+        *(f"fixed.txt: {name} names no test" for name in closed if not fixed.get(name)),
+        *(f"fixed.txt: {name} is open, or has no script" for name in fixed if name not in closed),
+        *(
+            f"fixed.txt: {name} names {test}, which does not exist"
+            for name, named in fixed.items()
+            for test in named
+            if test not in tests
+        ),
+    ]
+
+
 def has(need):
     if need == "root":
         return os.geteuid() == 0

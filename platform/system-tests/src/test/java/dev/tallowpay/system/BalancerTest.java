@@ -77,6 +77,21 @@ class BalancerTest {
         }
     }
 
+    @Test
+    void theFileSaysAllThatGatewaysWithTlsNeed() throws Exception {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"), "opening_credit: 10\ngateway: 1\npricing: 1\nledger: 1\nstore: 3\ntls: true\n");
+        Shell.require("nginx");
+        try (TestCluster running = TestCluster.up(dir.resolve("d"), topology.toString());
+                Nginx nginx =
+                        Nginx.startWithTls(dir, List.of(running.gateway(0).url().getAuthority()), dir.resolve("d"))) {
+            running.write("merchant:m", "PUT /v1/products/a", "price", "{\"price\":7}");
+
+            assertThat(pay(nginx.url(), running.control().token("shopper:ann", Duration.ofHours(1)), "k"))
+                    .isEqualTo(201);
+        }
+    }
+
     private void restart(TestCluster running, int gateway) {
         running.control().start(List.of(running.gateway(gateway)));
         Eventually.until("the gateway", () -> ready(running.gateway(gateway).url()));

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** nginx with the shipped configuration, in which only the addresses are changed. */
 record Nginx(Process process, URI url) implements AutoCloseable {
@@ -17,6 +18,22 @@ record Nginx(Process process, URI url) implements AutoCloseable {
     }
 
     static Nginx start(Path dir, List<String> gateways, String logging) throws IOException {
+        return start(dir, gateways, logging, UnaryOperator.identity());
+    }
+
+    /** With the changes that the file's comments ask for when gateways use TLS. */
+    static Nginx startWithTls(Path dir, List<String> gateways, Path cluster) throws IOException {
+        return start(
+                dir,
+                gateways,
+                "access_log off;",
+                text -> text.replace("proxy_pass http://", "proxy_pass https://")
+                        .replace("# proxy_ssl_", "proxy_ssl_")
+                        .replace("/path/to/cluster", cluster.toString()));
+    }
+
+    private static Nginx start(Path dir, List<String> gateways, String logging, UnaryOperator<String> edit)
+            throws IOException {
         Shell.require("nginx");
         URI url = URI.create("http://127.0.0.1:" + freePort());
         String servers =
@@ -30,7 +47,7 @@ record Nginx(Process process, URI url) implements AutoCloseable {
                     %s client_body_temp_path body; proxy_temp_path proxy;
                     fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
                     %s
-                }""".formatted(logging, shipped));
+                }""".formatted(logging, edit.apply(shipped)));
         Process process = new ProcessBuilder("nginx", "-e", "stderr", "-p", dir.toString(), "-c", config.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("nginx.out").toFile())

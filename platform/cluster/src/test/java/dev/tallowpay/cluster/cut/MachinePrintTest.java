@@ -29,6 +29,19 @@ class MachinePrintTest {
         assertThat(MachinePrint.of(booted)).isEqualTo(MachinePrint.of(machine("1", "eth0", "00:00:5e:00:53:01")));
     }
 
+    @Test
+    void norDoesABoot() throws IOException {
+        Path root = machine("1", "eth0", "00:00:5e:00:53:01");
+        Path bootId =
+                Files.createDirectories(root.resolve("proc/sys/kernel/random")).resolve("boot_id");
+        Files.writeString(bootId, "first");
+        String before = MachinePrint.of(root);
+
+        Files.writeString(bootId, "second");
+
+        assertThat(MachinePrint.of(root)).isEqualTo(before);
+    }
+
     private Path machine(String id, String card, String address) throws IOException {
         Path root = Files.createTempDirectory(dir, "root");
         Files.writeString(Files.createDirectory(root.resolve("etc")).resolve("machine-id"), id);

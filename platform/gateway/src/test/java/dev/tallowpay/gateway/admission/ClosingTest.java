@@ -89,6 +89,22 @@ class ClosingTest {
         assertDoubtsEndInTimeWithinTheBound(backend);
     }
 
+    /** Nor may the keys that a gateway refuses as it wakes in the stall. */
+    @Test
+    void aPauseDoesNotMakeTheClosesOfRefusedKeysUrgent() {
+        var bench = new EdgeBench(1);
+        Backend backend = stallBehind(bench);
+        var shoppers = new Shoppers(bench, 1, false, true);
+        for (int i = 0; i < 120 * PER_SECOND; i++) {
+            bench.at(i * SECOND / PER_SECOND, () -> shoppers.checkOut(random.nextLong(), 1, null));
+        }
+        bench.at(20 * SECOND + 4 * SECOND / 10, () -> bench.pause(0));
+        bench.at(21 * SECOND + 6 * SECOND / 10, () -> bench.resume(0));
+        bench.runUntil(120 * SECOND);
+
+        assertDoubtsEndInTimeWithinTheBound(backend);
+    }
+
     @ParameterizedTest
     @CsvSource({"false,false,1", "false,true,3", "true,false,3"})
     void aCallerWhoHungUpOnAWaitingWriteIsInDoubt(boolean marked, boolean closeWhenRefused, int gateways) {

@@ -267,9 +267,12 @@
                 <exclude>**/replica/RepairTest</exclude>
                 <exclude>**/replica/ReplicaTest</exclude>
                 <exclude>**/replica/WatermarkTest</exclude>
-                <exclude>**/sim/MembershipSimulationTest</exclude>
+                <exclude>**/sim/*SimulationTest</exclude>
                 <exclude>**/state/MoveSimulationTest</exclude>
                 <exclude>**/state/OutOfInodesTest</exclude>
+                <exclude>**/tiers/ConservationTest</exclude>
+                <exclude>**/tiers/PaidAgainTest</exclude>
+                <exclude>**/tiers/StalenessTest</exclude>
               </excludes>
             </configuration>
           </plugin>

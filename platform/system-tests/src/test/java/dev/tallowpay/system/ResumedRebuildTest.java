@@ -46,7 +46,7 @@ class ResumedRebuildTest {
             long soundBytes = Long.MAX_VALUE;
             for (int other : others) {
                 Path state = stores.folder(other).resolve("state/db");
-                soundBytes = Math.min(soundBytes, leaveBrokenTransfer(state, incoming.resolve("files")));
+                soundBytes = Math.min(soundBytes, leaveBrokenTransfer(state, incoming));
             }
             Path log = stores.control().logFile(stores.get(rebuilt));
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The SHA-256 of blocks of files. It remembers them while a file is unchanged, so that a round costs what has changed
@@ -24,7 +25,7 @@ final class BlockDigests {
 
     private record Known(FileVersion version, Map<Block, ByteString> digests) {}
 
-    private final Map<String, Known> known = new HashMap<>();
+    private final Map<String, Known> known = new ConcurrentHashMap<>();
 
     ByteString of(Path file, long offset, int bytes) throws IOException {
         Optional<FileVersion> version = FileVersion.of(file);
@@ -44,6 +45,11 @@ final class BlockDigests {
             ofFile.digests().put(block, digest);
         }
         return digest;
+    }
+
+    /** The one method that a second thread may call. */
+    void forget(String name) {
+        known.remove(name);
     }
 
     void keepOnly(Set<String> names) {

@@ -9,7 +9,6 @@ import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,21 +20,23 @@ final class IncomingFile implements AutoCloseable {
     private final Path path;
     private final Disk disk;
     private final BlockDigests digests;
-    private final int blockBytes;
+    private final TransferSizes sizes;
 
     private FileChannel channel;
     /** It is also a file of the replica's own state, and so must never be written. */
     private boolean shared;
 
+    private boolean differs;
+    private int offeredBytes;
     private long heldBytes;
     private long equalBytes;
     private long unsyncedBytes;
 
-    IncomingFile(Path path, Disk disk, BlockDigests digests, int blockBytes) throws IOException {
+    IncomingFile(Path path, Disk disk, BlockDigests digests, TransferSizes sizes) throws IOException {
         this.path = path;
         this.disk = disk;
         this.digests = digests;
-        this.blockBytes = blockBytes;
+        this.sizes = sizes;
         shared = isShared(path);
         heldBytes = path.toFile().length();
         channel = FileChannel.open(path, CREATE, WRITE);
@@ -47,14 +48,15 @@ final class IncomingFile implements AutoCloseable {
 
     /** Adds where the file goes on, and the digest of what it holds there. */
     ChunkRequest.Builder next(ChunkRequest.Builder request) {
-        if (equalBytes < heldBytes && equalBytes % blockBytes == 0) {
-            int bytes = (int) Math.min(blockBytes, heldBytes - equalBytes);
+        if (equalBytes < heldBytes && equalBytes % sizes.blockBytes() == 0) {
+            int bytes = (int) Math.min(differs ? sizes.blockBytes() : sizes.spanBytes(), heldBytes - equalBytes);
             try {
                 request.setHeldSha256(digests.of(path, equalBytes, bytes)).setHeldBytes(bytes);
             } catch (IOException e) {
                 LOG.log(Level.DEBUG, "Cannot read a block of {0}, which will be fetched: {1}", path, e);
             }
         }
+        offeredBytes = request.getHeldBytes();
         return request.setOffset(equalBytes);
     }
 
@@ -65,15 +67,11 @@ final class IncomingFile implements AutoCloseable {
             beginAgain();
             return false;
         }
-        try {
-            write(chunk.getData(), end, chunk.getEndsFile());
-        } catch (ClosedChannelException stopping) {
-            throw stopping;
-        } catch (IOException e) {
-            // After a failed sync the cache may show bytes that the disk lacks.
-            Files.deleteIfExists(path);
-            throw e;
+        if (chunk.getSameBytes() == 0 && offeredBytes > sizes.blockBytes()) {
+            differs = true;
+            return false;
         }
+        write(chunk.getData(), end, chunk.getEndsFile());
         equalBytes = end;
         return chunk.getEndsFile();
     }
@@ -85,7 +83,7 @@ final class IncomingFile implements AutoCloseable {
             channel.truncate(end);
         }
         // Even if nothing was written now: a process that was killed may have left it unsynced.
-        if (endsFile || unsyncedBytes >= blockBytes) {
+        if (endsFile || unsyncedBytes >= sizes.blockBytes()) {
             disk.sync(path, channel, end);
             unsyncedBytes = 0;
         }

@@ -87,7 +87,7 @@ final class IncomingFiles {
             // It may be the damaged one, and have passed its check before that.
             Files.delete(file);
         }
-        return new IncomingFile(file, disk, digests, sizes.blockBytes());
+        return new IncomingFile(file, disk, digests, sizes);
     }
 
     /** A state appends only to small files of a name that a peer can have, so those are copied. */
@@ -111,11 +111,18 @@ final class IncomingFiles {
             try {
                 check.verify(file);
             } catch (IOException e) {
+                digests.forget(name);
                 Files.deleteIfExists(file);
                 throw e;
             }
             version.ifPresent(unchanged -> passed.put(name, unchanged));
         }
+    }
+
+    /** After a failed sync the cache may show bytes that the disk lacks, so the file cannot be kept. */
+    void writeFailed(String name) throws IOException {
+        makeRoom();
+        Files.deleteIfExists(folder.resolve(name));
     }
 
     /** Call after a failure. Half a snapshot may be what has filled the disk. */

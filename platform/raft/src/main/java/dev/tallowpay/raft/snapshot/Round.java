@@ -4,6 +4,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,8 +95,19 @@ final class Round {
                 }
                 fetchedBytes += chunk.getData().size();
                 keptBytes += chunk.getSameBytes();
-            } while (!file.take(chunk));
+            } while (!store(chunk, file));
             return chunk;
+        }
+    }
+
+    private boolean store(Chunk chunk, IncomingFile file) throws IOException {
+        try {
+            return file.take(chunk);
+        } catch (ClosedChannelException stopping) {
+            throw stopping;
+        } catch (IOException e) {
+            files.writeFailed(chunk.getName());
+            throw e;
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tallowpay.raft.snapshot;
 
-import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
@@ -34,7 +33,6 @@ public final class SnapshotFetcher implements AutoCloseable {
     }
 
     private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(4);
-    private final Path folder;
     private final Download download;
 
     private @Nullable Thread thread;
@@ -45,29 +43,26 @@ public final class SnapshotFetcher implements AutoCloseable {
      * The callbacks run on the fetcher's threads.
      *
      * @param folder is the fetcher's alone, and should outlive a restart. Its parent must exist
+     * @param sourceFile the same, for a note of whose files those are
      * @param ownState the flat folder of this replica's state, on the same file system, unless that is damaged. Files of
      *     4 MiB or more whose names a peer has too must never change
      */
     public SnapshotFetcher(
             Path folder,
+            Path sourceFile,
             Supplier<Optional<Path>> ownState,
             BiConsumer<Integer, ChunkRequest> peers,
             FileCheck check,
             Installer installer) {
-        this.folder = folder;
         IncomingFiles files = new IncomingFiles(
-                folder.resolve("files"),
+                folder,
                 ownState,
                 check,
                 Disk.SYSTEM,
                 () -> folder.resolveSibling(".").toFile().getUsableSpace(),
                 TransferSizes.USUAL);
         download = new Download(
-                files,
-                new SourceChoice(folder.resolve("source")),
-                new PacedNetwork(peers),
-                Transfers.checkingThread(),
-                installer);
+                files, new SourceChoice(sourceFile), new PacedNetwork(peers), Transfers.checkingThread(), installer);
     }
 
     public boolean active() {
@@ -94,7 +89,6 @@ public final class SnapshotFetcher implements AutoCloseable {
             thread = Thread.ofPlatform().name("snapshot-in").daemon().start(() -> {
                 try {
                     download.forget();
-                    Folders.delete(folder);
                 } catch (IOException e) {
                     LOG.log(Level.WARNING, "Cannot delete what is left of a snapshot: {0}", e.toString());
                 }

@@ -36,7 +36,6 @@ final class SourceChoice {
 
     void stayWith(int source) throws IOException {
         if (!current().equals(OptionalInt.of(source))) {
-            Folders.create(file.resolveSibling(".").normalize());
             Folders.replace(file, Integer.toString(source).getBytes(ISO_8859_1));
         }
     }

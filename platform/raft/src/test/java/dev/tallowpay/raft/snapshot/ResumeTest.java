@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -123,7 +124,31 @@ class ResumeTest {
 
         finish(rebuild, 1);
 
-        assertThat(rebuild.sentBytes).isEqualTo(BLOCK);
+        assertThat(rebuild.sentBytes).isEqualTo(SIZES.chunkBytes() + BLOCK);
+    }
+
+    @Test
+    void aFileOfTheOwnStateThatHasRottedUnnoticedIsFetched() throws Exception {
+        SimulatedRebuild rebuild = withTables();
+        finish(rebuild, 1);
+        rebuild.restartReceiver();
+        AtomicInteger tables = new AtomicInteger();
+        // A round ends with the digests of table-1 remembered, and before its check.
+        rebuild.onTheWayBack = (_, chunk) -> List.of(
+                chunk.getName().equals("table-1") && chunk.getEndsFile() && tables.incrementAndGet() == 1
+                        ? chunk.toBuilder().setUnknownTransfer(true).build()
+                        : chunk);
+        assertThat(rebuild.round()).isFalse();
+        String sound = SimulatedState.contentsOf(rebuild.own).get("table-1");
+        rebuild.rotSilently(rebuild.own.resolve("table-1"));
+        rebuild.check = file -> {
+            if (file.endsWith("table-1")
+                    && !HexFormat.of().formatHex(Files.readAllBytes(file)).equals(sound)) {
+                throw new IOException("damaged");
+            }
+        };
+
+        finish(rebuild, 2);
     }
 
     @Test
@@ -199,9 +224,9 @@ class ResumeTest {
     @Test
     void whatIsKeptGoesWhenTheDiskIsFull() throws Exception {
         SimulatedRebuild rebuild = withTables();
-        rebuild.freeBytes = IncomingFiles.RESERVE_BYTES - 1;
+        rebuild.roomBytes = IncomingFiles.RESERVE_BYTES + 1;
 
-        failOnce(rebuild, "sync");
+        failOnce(rebuild, "write");
 
         assertThat(rebuild.kept).doesNotExist();
     }

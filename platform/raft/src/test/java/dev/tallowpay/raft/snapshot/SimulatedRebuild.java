@@ -8,6 +8,7 @@ import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.raft.wire.Chunk;
 import dev.tallowpay.raft.wire.ChunkRequest;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * the checkpoint that was announced, checked and synced, and of every round that it leaves the receiver's own state alone.
  */
 final class SimulatedRebuild {
-    static final TransferSizes SIZES = new TransferSizes(32, 64, 3);
+    static final TransferSizes SIZES = new TransferSizes(32, 64, 128, 3);
 
     /** Comes before each message, write, sync, check and install. It may fail that, or kill the receiver. */
     interface Step {
@@ -57,7 +59,7 @@ final class SimulatedRebuild {
     int leader;
     boolean damaged;
     boolean sourcesStandStill;
-    long freeBytes = Long.MAX_VALUE;
+    long roomBytes = Long.MAX_VALUE;
     long sentBytes;
     Duration waited = Duration.ZERO;
     int lastAsked;
@@ -75,7 +77,7 @@ final class SimulatedRebuild {
     SimulatedRebuild(Path folder, long seed) throws IOException {
         this.folder = folder;
         own = folder.resolve("own");
-        kept = folder.resolve("incoming/files");
+        kept = folder.resolve("incoming");
         SplittableRandom random = new SplittableRandom(seed);
         for (int source = 0; source < 2; source++) {
             states.add(new SimulatedState(folder.resolve("state-" + source), random.split(), SIZES.blockBytes()));
@@ -127,7 +129,7 @@ final class SimulatedRebuild {
                 () -> damaged ? Optional.empty() : Optional.of(own),
                 this::verify,
                 new SimulatedDisk(),
-                () -> freeBytes,
+                this::freeBytes,
                 SIZES);
         return new Download(
                 files,
@@ -135,6 +137,12 @@ final class SimulatedRebuild {
                 new SimulatedNetwork(),
                 Runnable::run,
                 this::install);
+    }
+
+    private long freeBytes() {
+        File[] files = kept.toFile().listFiles();
+        return roomBytes
+                - (files == null ? 0 : Stream.of(files).mapToLong(File::length).sum());
     }
 
     private void verify(Path file) throws IOException {

@@ -75,6 +75,7 @@ class SnapshotTransferTest {
                         chunk -> receiver.join().onChunk(chunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
                         folder.resolve("in"),
+                        folder.resolve("source"),
                         Optional::empty,
                         (_, request) -> source.onRequest(request),
                         file -> {
@@ -90,7 +91,7 @@ class SnapshotTransferTest {
             }
         }
         assertThat(installs).hasValue(0);
-        assertThat(folder.resolve("in/files/small")).doesNotExist();
+        assertThat(folder.resolve("in/small")).doesNotExist();
     }
 
     @Test
@@ -139,6 +140,7 @@ class SnapshotTransferTest {
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
                         folder.resolve("in"),
+                        folder.resolve("source"),
                         Optional::empty,
                         (_, request) -> source.onRequest(request),
                         check,

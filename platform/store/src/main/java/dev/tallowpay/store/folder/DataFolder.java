@@ -34,12 +34,17 @@ public record DataFolder(Path dir, Seat seat) {
         return snapshots().resolve("incoming");
     }
 
+    /** Says which peer's it is. */
+    public Path incomingSource() {
+        return snapshots().resolve("incoming.source");
+    }
+
     /** Removes all else that the last run left there. The folder itself stays, since a full disk would not let it be made again. */
     public void clearSnapshots() throws IOException {
         Folders.create(snapshots());
         try (DirectoryStream<Path> left = Files.newDirectoryStream(snapshots())) {
             for (Path each : left) {
-                if (!each.equals(incoming())) {
+                if (!each.equals(incoming()) && !each.equals(incomingSource())) {
                     Folders.delete(each);
                 }
             }

@@ -59,6 +59,7 @@ final class Snapshots implements AutoCloseable {
         };
         fetcher = new SnapshotFetcher(
                 data.incoming(),
+                data.incomingSource(),
                 () -> applier.damaged() ? Optional.empty() : Optional.of(StateFiles.live(data.state())),
                 (peer, request) -> loop.execute(
                         () -> send.accept(peer, Message.newBuilder().setChunkRequest(request))),

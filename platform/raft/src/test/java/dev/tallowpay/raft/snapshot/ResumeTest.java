@@ -240,6 +240,43 @@ class ResumeTest {
         assertThat(rebuild.kept).isEmptyDirectory();
     }
 
+    @Test
+    void anAnswerThatComesAgainIsNotTakenForThatToAnotherRequest() throws Exception {
+        SimulatedRebuild rebuild = withTables();
+        finish(rebuild, 1);
+        // The end of a file of the own state differs, so its beginning is asked for twice.
+        SimulatedRebuild.flipABit(folder.resolve("run/state-0/table-1"), TABLE_BYTES - 1);
+        List<Chunk> all = new ArrayList<>();
+        rebuild.onTheWayBack = (_, chunk) -> {
+            all.add(chunk);
+            return all;
+        };
+
+        finish(rebuild, 1);
+    }
+
+    @Test
+    void twoCheckpointsOfOneEntryAreNotMixed() throws Exception {
+        SimulatedRebuild rebuild = withTables();
+        rebuild.sourcesStandStill = true;
+        // The source restarts, and then gets a late copy of the request that began the transfer.
+        AtomicInteger requests = new AtomicInteger();
+        rebuild.onTheWayThere = request -> {
+            if (request.getFile() == 3 && !request.getList() && requests.incrementAndGet() == 1) {
+                rebuild.restartSource(0);
+                return request.toBuilder().setFile(0).setList(true).build();
+            }
+            return request;
+        };
+        rebuild.check = file -> {
+            if (file.endsWith("manifest") && requests.get() == 0) {
+                rebuild.states.getFirst().flush(BLOCK);
+            }
+        };
+
+        finish(rebuild, 2);
+    }
+
     /** As one of an earlier release does not. */
     @Test
     void aSourceNeedNotListOrCompareFiles() throws Exception {

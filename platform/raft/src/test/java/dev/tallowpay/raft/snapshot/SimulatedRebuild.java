@@ -187,8 +187,9 @@ final class SimulatedRebuild {
                 return;
             }
             if (!down.contains(peer)) {
+                ChunkRequest arrived = onTheWayThere.apply(request);
                 Chunk chunk = sources.computeIfAbsent(peer, SimulatedRebuild.this::newSource)
-                        .answer(onTheWayThere.apply(request));
+                        .answer(arrived);
                 sentBytes += chunk.getData().size();
                 arriving.addAll(onTheWayBack.apply(peer, chunk));
             }

@@ -103,11 +103,14 @@ class SnapshotTransferTest {
                 Files.createFile(target.resolve("file" + file));
             }
             attempts.countDown();
-            throw new IOException("the transfer ends here");
+            // Ends the thread, as a silent peer would after a while.
+            Thread.currentThread().interrupt();
+            return INDEX;
         };
         try (SnapshotSource source = new SnapshotSource(folder.resolve("out"), slowToDelete, _ -> {}, _ -> {})) {
             do {
-                source.onRequest(ChunkRequest.newBuilder().setTransfer(1).build());
+                source.onRequest(
+                        ChunkRequest.newBuilder().setTransfer(1).setList(true).build());
             } while (!attempts.await(100, TimeUnit.MICROSECONDS));
         }
     }

@@ -48,3 +48,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
             exp_annotations: {summary: Store group 1 lacks writes that it once had.}
+
+  - name: a difference that a majority settles is a ticket, and one that lasts pages
+    interval: 5s
+    input_series:
+      - {series: 'tallowpay_store_disputed{group="0", instance="store-1"}', values: 1x2 0x30}
+      - {series: 'tallowpay_store_outvoted{group="0", instance="store-1"}', values: 0x2 1x30}
+      - {series: 'tallowpay_store_disputed{group="1", instance="store-3"}', values: 1x32}
+    alert_rule_test:
+      - alertname: ReplicaOutvoted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, group: "0", instance: store-1}
+            exp_annotations: {summary: "store-1 had a state that differed from its group's, and keeps it in outvoted/."}
+      - alertname: ReplicasDisagree
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, group: "1"}
+            exp_annotations: {summary: "The replicas of store group 1 differ, and no majority says which is right."}

@@ -44,6 +44,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk, and is copying a peer's data."
+      - alert: ReplicaOutvoted
+        expr: tallowpay_store_outvoted == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} had a state that differed from its group's, and keeps it in outvoted/."
+      # Until the third replica has finished its scan, any difference is a dispute.
+      - alert: ReplicasDisagree
+        expr: max by (group) (tallowpay_store_disputed) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of store group {{ $labels.group }} differ, and no majority says which is right."
       - alert: SettlementLagging
         expr: max by (group) (tallowpay_store_settlement_lag_seconds and on (instance) tallowpay_store_leader == 1) > 30
         for: 1m

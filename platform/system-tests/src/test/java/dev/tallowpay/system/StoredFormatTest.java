@@ -46,6 +46,11 @@ class StoredFormatTest {
             try (TestCluster cluster = TestCluster.up(control)) {
                 assertSameAnswers(cluster, zip);
                 assertGoesOn(cluster);
+                Stores stores = new Stores(cluster);
+                stores.assertAgree();
+                stores.all()
+                        .forEach(store -> assertThat(control.dataDir(store).resolve("outvoted"))
+                                .doesNotExist());
                 assertSavedBalances(cluster);
             }
         }

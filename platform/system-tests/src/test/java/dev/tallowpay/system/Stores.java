@@ -3,12 +3,15 @@ package dev.tallowpay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -61,6 +64,28 @@ record Stores(TestCluster cluster) {
 
     String awaitProblem(int index) {
         return Eventually.get("a problem at store-" + index, () -> status(index).problem());
+    }
+
+    /** Has the replicas of group 0 scan their states now. */
+    void compare() {
+        Eventually.until("a leader to ask for a scan", () -> {
+            try (ConsoleClient leader = new Consoles(control()).connect(cluster.leader(0), Duration.ofSeconds(10))) {
+                return leader.ask("compare").length == 0;
+            } catch (IOException deposed) {
+                return false;
+            }
+        });
+    }
+
+    /** A new scan finds the same on all three. */
+    void assertAgree() {
+        long before = status(cluster.leader(0).index()).facts().path("applied").asLong();
+        compare();
+        Eventually.until(
+                "the replicas to agree",
+                () -> IntStream.range(0, 3)
+                        .allMatch(
+                                index -> status(index).facts().path("compared").asLong() > before));
     }
 
     void topUp(String name, int count) {

@@ -9,6 +9,11 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.ApplyPriority;
 import dev.tallowpay.store.cut.CheckpointSource;
+import dev.tallowpay.store.digest.OutvotedStates;
+import dev.tallowpay.store.digest.Verdict;
+import dev.tallowpay.store.digest.wire.Digest;
+import dev.tallowpay.store.digest.wire.StateReport;
+import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import dev.tallowpay.store.state.StorageException;
@@ -58,12 +63,13 @@ final class Applier implements CheckpointSource {
     record Committed(long index, Entry entry, List<Request> requests) {}
 
     /** Where the state machine stood after its latest work. */
-    record Progress(Position applied, long timeMillis, long durableIndex, boolean hasRoom) {}
+    record Progress(Position applied, long timeMillis, long durableIndex, int format, boolean hasRoom) {}
 
     private final StateMachine state;
     private final Custody custody;
     private final Watermark watermark;
     private final ApplyPriority priority;
+    private final OutvotedStates outvotedStates;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -83,18 +89,33 @@ final class Applier implements CheckpointSource {
     /** What is in memory must not be used or made durable. */
     private volatile boolean torn;
 
+    private volatile StateReport report = StateReport.getDefaultInstance();
+
+    /** A majority has another state, so this one is treated as torn, and is never reopened. */
+    private volatile boolean outvoted;
+
+    private volatile boolean keepsOutvotedState;
+
     private boolean closed;
     private boolean failed;
 
     /** @param base where the log begins. A state that is older than that cannot go on from it */
-    Applier(StateMachine state, Position base, Custody custody, Watermark watermark, ApplyPriority priority) {
+    Applier(
+            StateMachine state,
+            Position base,
+            Custody custody,
+            Watermark watermark,
+            ApplyPriority priority,
+            OutvotedStates outvotedStates) {
         this.watermark = watermark;
         this.custody = custody;
         this.priority = priority;
         this.state = state;
-        torn = !state.isOpen() || state.appliedIndex() < base.index();
+        this.outvotedStates = outvotedStates;
+        outvoted = outvotedStates.isMarked();
+        torn = outvoted || !state.isOpen() || state.appliedIndex() < base.index();
         damaged = torn;
-        progress = torn ? new Progress(base, 0, base.index(), false) : progressOf(state, true);
+        progress = torn ? new Progress(base, 0, base.index(), 0, false) : progressOf(state, true);
     }
 
     Map<String, Object> status() {
@@ -194,6 +215,32 @@ final class Applier implements CheckpointSource {
         execute(() -> tear(finding));
     }
 
+    StateReport report() {
+        return torn ? StateReport.getDefaultInstance() : report;
+    }
+
+    /** Whether the state is outvoted, or one that was is still kept. */
+    boolean wasOutvoted() {
+        return outvoted || keepsOutvotedState;
+    }
+
+    /** Gives up the state, unless the one that had this digest has been replaced meanwhile. */
+    void outvote(Digest own) {
+        execute(() -> {
+            if (torn || !state.report().getDigestsList().contains(own)) {
+                return;
+            }
+            String finding = "it differs from a majority's in its " + Verdict.describe(own);
+            outvoted = true;
+            tear(new IOException(finding + ". The old one will be kept in " + outvotedStates.kept()));
+            try {
+                outvotedStates.mark(finding);
+            } catch (IOException e) {
+                LOG.log(Level.WARNING, "Cannot mark the state as outvoted: {0}", e.getMessage());
+            }
+        });
+    }
+
     private void markDamaged(Exception finding) {
         LOG.log(Level.ERROR, "The state is damaged, and will be replaced by a peer''s: {0}", finding.getMessage());
         damaged = true;
@@ -211,7 +258,7 @@ final class Applier implements CheckpointSource {
      */
     void reopen(long from, long through, Consumer<Position> done) {
         execute(() -> {
-            if (torn) {
+            if (torn && !outvoted) {
                 try {
                     state.abandon();
                     state.reopen();
@@ -227,6 +274,7 @@ final class Applier implements CheckpointSource {
     }
 
     private void resume(Consumer<Position> done) {
+        report = state.report();
         torn = false;
         progress = progressOf(state, true);
         done.accept(progress.applied());
@@ -255,6 +303,9 @@ final class Applier implements CheckpointSource {
         Iterator<byte[]> answers = Entries.apply(
                         state, custody, committed.index(), committed.entry(), batch, waiting > 0)
                 .iterator();
+        if (batch.getDigest()) {
+            state.beginScan();
+        }
         if (state.appliedAWrite()) {
             watermark.raise(new Position(committed.index(), committed.entry().getTerm()));
         }
@@ -272,9 +323,11 @@ final class Applier implements CheckpointSource {
             execute(() -> {
                 upkeepQueued.set(false);
                 custody.save();
+                keepsOutvotedState = outvotedStates.anyKept();
                 unlessTorn(() -> {
                     progress = progressOf(state, state.maintain());
                     status = state.status();
+                    report = state.report();
                 });
             });
         }
@@ -356,9 +409,15 @@ final class Applier implements CheckpointSource {
                 throw new IOException("it is older than the log");
             }
             if (damaged || index > state.appliedIndex()) {
+                if (outvoted) {
+                    state.close();
+                    outvotedStates.keep();
+                    keepsOutvotedState = true;
+                }
                 state.restore(folder, this::mayWaitForTheDisk);
                 custody.replaced();
                 damaged = false;
+                outvoted = false;
             }
             resume(done);
             return index;
@@ -371,7 +430,8 @@ final class Applier implements CheckpointSource {
     }
 
     private void withoutRoom() {
-        progress = new Progress(progress.applied(), progress.timeMillis(), progress.durableIndex(), false);
+        progress = new Progress(
+                progress.applied(), progress.timeMillis(), progress.durableIndex(), progress.format(), false);
     }
 
     /** Work given after this is dropped. */
@@ -403,6 +463,10 @@ final class Applier implements CheckpointSource {
                 result.complete(work.run());
             } catch (IOException e) {
                 result.completeExceptionally(e);
+                // A peer's snapshot is of a later format, and so would the next be.
+                if (e.getCause() instanceof UnknownFormatException unknown) {
+                    throw unknown;
+                }
             }
         });
         try {
@@ -428,6 +492,6 @@ final class Applier implements CheckpointSource {
 
     private static Progress progressOf(StateMachine state, boolean hasRoom) {
         Position applied = new Position(state.appliedIndex(), state.appliedTerm());
-        return new Progress(applied, state.appliedTimeMillis(), state.durableIndex(), hasRoom);
+        return new Progress(applied, state.appliedTimeMillis(), state.durableIndex(), state.format(), hasRoom);
     }
 }

@@ -1,7 +1,9 @@
 package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Raft;
+import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.fence.LogClock;
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
@@ -9,6 +11,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.state.StateMachine;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when this replica takes requests, and when those that have gathered go to the followers. */
@@ -72,6 +75,16 @@ final class Intake {
                 reads.add(request);
             }
         }
+    }
+
+    boolean canAppend() {
+        return open() && raft.hasRoom() && applier.progress().hasRoom();
+    }
+
+    /** Appends an entry that no caller waits for. Only if {@link #canAppend}. */
+    void append(Batch.Builder batch) {
+        raft.propose(new Fence(Objects.requireNonNull(clock), batch).seal(loop::nanos));
+        wake.run();
     }
 
     /** Whether the term in which requests were taken is over for this replica. */

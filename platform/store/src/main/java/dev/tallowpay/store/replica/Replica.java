@@ -18,8 +18,12 @@ import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Standing;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.cut.StoreConsole;
+import dev.tallowpay.store.digest.OutvotedStates;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.WatermarkFile;
+import dev.tallowpay.store.format.FormatGate;
+import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +77,8 @@ public final class Replica implements Role {
     private final Snapshots snapshots;
     private final Repair repair;
     private final Ticker ticker;
+    private final Fitness fitness;
+    private final Comparison comparison;
     private final Watermark watermark;
     private final Hearing hearing;
     private final Probation probation;
@@ -107,7 +113,9 @@ public final class Replica implements Role {
                 new WatermarkFile(settings.watermark(), cluster),
                 new WatermarkFile(folder.applied(), cluster),
                 settings.disk());
-        applier = new Applier(state, log.base(), custody, watermark, settings.priority());
+        var outvoted = new OutvotedStates(
+                () -> StateFiles.live(folder.state()), folder.dir().resolve("outvoted"));
+        applier = new Applier(state, log.base(), custody, watermark, settings.priority(), outvoted);
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
                 new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
@@ -123,7 +131,9 @@ public final class Replica implements Role {
         recallCommitted();
         ages = new DiskAges(folder.ages(), raft, peers, this::post);
         metrics = new ReplicaMetrics(node.metrics());
-        Writes writes = new Writes(node, raft, backlog, metrics);
+        var gate = new FormatGate(
+                KnownCommands.OF_THIS_BUILD, () -> applier.progress().format(), raft::term);
+        Writes writes = new Writes(node, raft, backlog, gate, metrics);
         reads = new Reads(raft, backlog);
         intake = new Intake(raft, applier, writes, reads, backlog, node, this::wake);
         delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::postEvenIfClosed);
@@ -140,6 +150,8 @@ public final class Replica implements Role {
                         new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
+        fitness = new Fitness(applier, reachability, diskWait, intake, delivery, ticker);
+        comparison = new Comparison(raft, peers, applier, intake, gate, loop, metrics);
         probation = new Probation(
                 node,
                 peers.self(),
@@ -174,6 +186,8 @@ public final class Replica implements Role {
                 ages.hear(message.getAges());
             } else if (message.hasSought()) {
                 reachability.hear(message.getSought());
+            } else if (message.hasStateReport()) {
+                comparison.hear(from, message.getStateReport());
             } else if (raft.admitted()) {
                 snapshots.receive(from, message);
             }
@@ -194,7 +208,7 @@ public final class Replica implements Role {
 
     @Override
     public Console console() {
-        return new SeatConsole(successor -> handle(() -> raft.replaceBy(successor)), console);
+        return new SeatConsole(successor -> handle(() -> raft.replaceBy(successor)), comparison.before(console));
     }
 
     /** Brings an event from another thread to the loop. */
@@ -263,6 +277,7 @@ public final class Replica implements Role {
         repair.tick(loop.nanos());
         snapshots.tidy(raft);
         ages.tick();
+        comparison.tick();
         reachability.tick();
         diskWait.tick(intake.open() ? applier.worker() : null);
         if (++ticks % 2 == 0) {
@@ -340,6 +355,7 @@ public final class Replica implements Role {
     public Map<String, Object> status() {
         Map<String, Object> facts = currentStatus().toMap();
         facts.putAll(applier.status());
+        comparison.addTo(facts);
         probation.addTo(facts, log.last());
         return facts;
     }
@@ -400,14 +416,6 @@ public final class Replica implements Role {
     }
 
     private final class RaftHost implements Host {
-        private static final long WITHOUT_ROOM_NANOS = 1_000_000_000;
-
-        /** Enough to hand over, and little enough to take over from a leader without room. */
-        private static final long HAMPERED_NANOS = WITHOUT_ROOM_NANOS / 5;
-
-        /** So much worse that the leadership goes to a replica that is only damaged. */
-        private static final long TORN_NANOS = 5 * WITHOUT_ROOM_NANOS;
-
         @Override
         public long nanos() {
             return loop.nanos();
@@ -433,21 +441,9 @@ public final class Replica implements Role {
             snapshots.fetchFrom(source);
         }
 
-        /**
-         * A serving leader's apply queue is load, which would follow the leadership, so it does not count. What a new one
-         * must first apply does: the longest log wins an election, however far behind its state is.
-         */
         @Override
         public long delayNanos() {
-            if (applier.torn()) {
-                return TORN_NANOS;
-            }
-            if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOffFromATier()) {
-                return WITHOUT_ROOM_NANOS;
-            }
-            boolean hampered = diskWait.lately() || reachability.cutOffFromANode();
-            long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
-            return Math.max(ticker.starvationNanos(), lag);
+            return fitness.delayNanos();
         }
     }
 }

@@ -5,6 +5,9 @@ import dev.tallowpay.rpc.Counters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 
 /** A replica's metrics. Gauges show the status of the last tick, so a scrape never touches the loop. */
@@ -50,6 +53,27 @@ final class ReplicaMetrics {
                 "folder_problem",
                 "1 while the data folder is refused, or the shard's folders do not let it start.",
                 now -> flag(!now.problem().isEmpty()));
+    }
+
+    /** Any thread may read these. */
+    void watchComparison(
+            IntSupplier format, LongSupplier confirmedIndex, BooleanSupplier outvoted, BooleanSupplier disputed) {
+        gauge(
+                "format",
+                "The format in force in the shard, as far as this replica has applied.",
+                _ -> format.getAsInt());
+        gauge(
+                "compared_index",
+                "The last entry after which a scan found the same state here and on every other voter.",
+                _ -> confirmedIndex.getAsLong());
+        gauge(
+                "outvoted",
+                "1 from finding that the state differs from a majority's until an operator has deleted the old one.",
+                _ -> flag(outvoted.getAsBoolean()));
+        gauge(
+                "disputed",
+                "1 while the state differs from a peer's, and no majority says which is right.",
+                _ -> flag(disputed.getAsBoolean()));
     }
 
     void publish(ReplicaStatus latest) {

@@ -9,9 +9,12 @@ import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.WorkObserver;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.format.FormatGate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A leader's writes, from arrival to commit. One that is still waiting can be refused. One that is in the log
@@ -28,6 +31,7 @@ final class Writes {
     private final Node node;
     private final Raft raft;
     private final Backlog backlog;
+    private final FormatGate gate;
     private final ReplicaMetrics metrics;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
@@ -38,16 +42,24 @@ final class Writes {
     private long waitingBytes;
     private long lastProposedAt;
 
-    Writes(Node node, Raft raft, Backlog backlog, ReplicaMetrics metrics) {
+    Writes(Node node, Raft raft, Backlog backlog, FormatGate gate, ReplicaMetrics metrics) {
         this.node = node;
         this.raft = raft;
         this.backlog = backlog;
+        this.gate = gate;
         this.metrics = metrics;
     }
 
     void add(Request write) {
-        waiting.addLast(write);
-        waitingBytes += write.bytes();
+        Optional<String> objection = gate.objectionTo(write.call().body());
+        if (objection.isPresent()) {
+            StoreResponse invalid =
+                    StoreResponse.newBuilder().setInvalid(objection.get()).build();
+            backlog.reply(write, new Reply.Answer(invalid.toByteArray()));
+        } else {
+            waiting.addLast(write);
+            waitingBytes += write.bytes();
+        }
     }
 
     /** Whether waiting longer would not make the next entry any larger. */
@@ -76,7 +88,7 @@ final class Writes {
 
     private void proposeEntry(LogClock clock) {
         chargePassedOver();
-        Fence fence = new Fence(clock);
+        Fence fence = new Fence(clock, gate.newBatch());
         List<Request> requests = new ArrayList<>();
         for (int bytes = 0; bytes < MAX_ENTRY_BYTES && !waiting.isEmpty(); ) {
             Request write = nextWaiting();

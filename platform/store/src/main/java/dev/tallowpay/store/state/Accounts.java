@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Transfers;
+import dev.tallowpay.store.digest.Effects;
 import dev.tallowpay.store.state.records.HeadRecord;
 import java.io.IOException;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class Accounts {
 
     private final Origins origins;
     private final Heads heads;
+    private final Effects effects;
 
     Accounts(Storage storage) {
         archive = storage.archive();
@@ -38,6 +40,7 @@ final class Accounts {
         filter = storage.archiveFilter();
         origins = storage.origins();
         heads = storage.heads();
+        effects = storage.effects();
     }
 
     /** By the owner's key. */
@@ -168,6 +171,10 @@ final class Accounts {
         boolean entered = after.length() > before.length();
         long hash = hashOf(before.key(), before.probe());
         archive.accounts().add(hash, position);
+        // A transfer's long form changes the balance first, in a fact of its own.
+        if (entered) {
+            effects.add(StorageKeys.shortHash(before.key()), after.balance(), after.length());
+        }
         if (before.lastEntry() == Journal.NOWHERE) {
             filter.addIndexed(hash);
         }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A general transaction's change to an account: a new balance, or an entry in its feed. */
 record Adjustment(byte[] owner, Standing standing, byte @Nullable [] entry) implements Fact {
-    private static final int WITH_ENTRY = 4;
+    static final int WITH_ENTRY = 4;
 
     @Override
     public List<byte[]> owners() {

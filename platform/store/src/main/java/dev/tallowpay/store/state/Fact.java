@@ -2,6 +2,7 @@ package dev.tallowpay.store.state;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.store.format.UnknownFormatException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,12 @@ sealed interface Fact permits Payment, Adjustment {
     void pack(Packer out, long position);
 
     static Fact unpack(Unpacker in, long position) {
-        int kind = (int) in.unsigned();
+        long kind = in.unsigned();
+        if (kind < 0 || kind > Adjustment.WITH_ENTRY) {
+            throw new UnknownFormatException("the journal has a record of kind %s at %s".formatted(kind, position));
+        }
         return (kind & (Payment.DEBITED | Payment.CREDITED)) == 0
-                ? Adjustment.unpack(kind, in, position)
-                : Payment.unpack(kind, in, position);
+                ? Adjustment.unpack((int) kind, in, position)
+                : Payment.unpack((int) kind, in, position);
     }
 }

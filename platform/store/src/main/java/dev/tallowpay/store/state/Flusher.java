@@ -1,10 +1,13 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.state.records.ArchiveRecord;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,6 +39,11 @@ final class Flusher implements AutoCloseable {
     private record Flush(
             Archive.Write writes, long index, long startNanos, CompletableFuture<Optional<IOException>> failure) {}
 
+    /** Work on the files of one flush. */
+    interface Look<T> {
+        T at(ArchiveRecord flushed) throws IOException;
+    }
+
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("flush").daemon().factory());
     private final Database database;
@@ -60,7 +68,7 @@ final class Flusher implements AutoCloseable {
         this.archive = storage.archive();
         this.bufferBytes = bufferBytes;
         // An earlier release must soon refuse this folder, as it would skip the log's new commands.
-        this.dueAtFullness = storage.stored().getFormat() < Format.VERSION ? 0 : drawFullness();
+        this.dueAtFullness = storage.stored().getFormat() < KnownCommands.BASE_FORMAT ? 0 : drawFullness();
         this.shard = shard;
 
         this.durableIndex = shard.appliedIndex();
@@ -92,6 +100,35 @@ final class Flusher implements AutoCloseable {
                 && (fullness() >= dueAtFullness || now - flushedNanos >= FLUSH_EVERY_NANOS)) {
             begin();
         }
+    }
+
+    /**
+     * Flushes now, and then has the flushing thread look at the disk, which holds exactly the last entry. Call it just
+     * after that entry. It never waits, so it yields nothing if another flush is under way.
+     */
+    <T> Optional<CompletableFuture<T>> flushAndThen(Look<T> look) {
+        poll();
+        if (flush == null) {
+            begin();
+        }
+        if (flush != null && flush.index() != shard.appliedIndex()) {
+            return Optional.empty();
+        }
+        CompletableFuture<Optional<IOException>> failure =
+                flush == null ? CompletableFuture.completedFuture(Optional.empty()) : flush.failure();
+        ArchiveRecord flushed = archive.record();
+        return Optional.of(CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        if (failure.join().isPresent()) {
+                            throw failure.join().get();
+                        }
+                        return look.at(flushed);
+                    } catch (IOException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                thread));
     }
 
     /** Blocks until everything applied is on disk. */

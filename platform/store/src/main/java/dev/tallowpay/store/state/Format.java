@@ -1,5 +1,7 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.format.KnownCommands;
+import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.io.IOException;
@@ -7,9 +9,6 @@ import java.security.SecureRandom;
 
 /** The version of the stored data, and the check that a database is this shard's. */
 final class Format {
-    /** Raise it with any change to records.proto, StorageKeys or Placement that older code would misread. */
-    static final int VERSION = 3;
-
     private Format() {}
 
     /** The database's shard record, or the first one if it is new. */
@@ -20,7 +19,7 @@ final class Format {
                 .build();
         if (stored == null) {
             return ShardRecord.newBuilder()
-                    .setFormat(VERSION)
+                    .setFormat(KnownCommands.BASE_FORMAT)
                     .setShard(id.number())
                     .setShards(id.founding().shards())
                     .setArchive(empty)
@@ -34,9 +33,9 @@ final class Format {
                     .setArchive(empty)
                     .setAccountsInHeads(true)
                     .build();
-        } else if (record.getFormat() < 1 || record.getFormat() > VERSION) {
-            throw new IOException("the data is in format %s, and this build reads formats 1 to %s"
-                    .formatted(record.getFormat(), VERSION));
+        } else if (record.getFormat() < 1 || record.getFormat() > KnownCommands.NEWEST_FORMAT) {
+            var unknown = new UnknownFormatException("the data is in format " + record.getFormat());
+            throw new IOException(unknown.getMessage(), unknown);
         }
         if (record.getShard() != id.number()
                 || record.getShards() != id.founding().shards()) {

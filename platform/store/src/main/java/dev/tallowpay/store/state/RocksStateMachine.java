@@ -1,6 +1,8 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.digest.Scans;
+import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.state.records.ShardRecord;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -32,13 +34,15 @@ public final class RocksStateMachine implements StateMachine {
             Shard shard,
             Flusher flusher,
             Warmup warmup,
-            KeyLoader keyLoader)
+            KeyLoader keyLoader,
+            Scans scans)
             implements AutoCloseable {
         @Override
         public void close() {
             keyLoader.close();
             warmup.close();
             flusher.close();
+            scans.close();
             archive.close();
             memory.close();
             database.close();
@@ -95,6 +99,34 @@ public final class RocksStateMachine implements StateMachine {
         List<byte[]> answers = shard.write(commands, answer, opened().warmup()::poll);
         opened().flusher().poll();
         return answers;
+    }
+
+    @Override
+    public int format() {
+        return opened().shard().format();
+    }
+
+    @Override
+    public void enterFormat(int format) {
+        opened().shard().enterFormat(format);
+    }
+
+    @Override
+    public void beginScan() {
+        Opened now = opened();
+        Path checkpoint = folder.scans().resolve(Long.toString(appliedIndex()));
+        now.flusher()
+                .flushAndThen(flushed -> ContentsScan.hold(
+                        id, now.database(), now.archive(), flushed, StateFiles.live(folder.root()), checkpoint))
+                .ifPresentOrElse(now.scans()::begin, now.scans()::miss);
+    }
+
+    @Override
+    public StateReport report() {
+        return opened().scans()
+                .report()
+                .addAllDigests(opened().shard().effects().recent())
+                .build();
     }
 
     @Override
@@ -269,7 +301,7 @@ public final class RocksStateMachine implements StateMachine {
                 keyLoader.close();
                 warmup.close();
             });
-            return new Opened(database, archive, memory, shard, flusher, warmup, keyLoader);
+            return new Opened(database, archive, memory, shard, flusher, warmup, keyLoader, new Scans());
         } catch (IOException | StorageException e) {
             if (archive != null) {
                 archive.close();

@@ -3,6 +3,7 @@ package dev.tallowpay.store.state;
 import dev.tallowpay.store.api.Backlog;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.Findings;
+import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.Query;
 import dev.tallowpay.store.api.Shelves;
@@ -11,6 +12,8 @@ import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
 import dev.tallowpay.store.api.Transaction;
 import dev.tallowpay.store.api.Transfers;
+import dev.tallowpay.store.digest.Effects;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.state.records.ArchiveRecord;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.util.ArrayList;
@@ -40,13 +43,15 @@ final class Shard {
     private final Payments payments;
     private final Departures departures;
     private final Imports imports;
+    private final Effects effects;
     private final long openedAt;
     private boolean appliedAWrite;
 
     Shard(ShardId id, Storage storage, StateMetrics metrics) {
         ShardRecord stored = storage.stored();
         this.table = storage.table();
-        this.record = stored.toBuilder().setFormat(Format.VERSION);
+        this.record = stored.toBuilder().setFormat(Math.max(stored.getFormat(), KnownCommands.BASE_FORMAT));
+        this.effects = storage.effects();
         this.holdings = new Holdings(id, table);
         this.checks = new RequestChecks(holdings);
         this.feeds = new ShardFeeds(table);
@@ -90,6 +95,18 @@ final class Shard {
         return appliedAWrite;
     }
 
+    int format() {
+        return record.getFormat();
+    }
+
+    void enterFormat(int format) {
+        record.setFormat(Math.max(format(), format));
+    }
+
+    Effects effects() {
+        return effects;
+    }
+
     void beginEntry(long index, long term, long logTimeMillis) {
         if (index <= appliedIndex() || logTimeMillis < appliedTimeMillis()) {
             throw new IllegalArgumentException("entry %s at %s ms does not follow entry %s at %s ms"
@@ -107,7 +124,7 @@ final class Shard {
     }
 
     /**
-     * Runs commands of the current entry, and returns their answers if they are wanted.
+     * Runs the commands of the current entry, and returns their answers if they are wanted.
      *
      * @param between run before every few commands. It must change no answer
      */
@@ -126,6 +143,7 @@ final class Shard {
                 }
                 if (transfer == null || !payments.tryToMake(transfer, appliedTimeMillis())) {
                     StoreResponse response = write(some.get(i), answer);
+                    noteEffect(response, transfer != null);
                     if (answer) {
                         answers.add(response.toByteArray());
                     }
@@ -134,7 +152,23 @@ final class Shard {
                 }
             }
         }
+        effects.endEntry(appliedIndex(), appliedTerm());
         return answers;
+    }
+
+    /** A transfer that is made shows in its accounts, whichever way it took. Only a leader builds other answers in full. */
+    private void noteEffect(StoreResponse response, boolean ofTransfer) {
+        Decision decision = response.getDecision();
+        if (response.hasInvalid() || response.hasNotHere()) {
+            effects.add(appliedIndex(), response.getKindCase().getNumber(), 0);
+        } else if (response.hasDecision()
+                && !(ofTransfer && decision.getState() == Decision.State.APPLIED && !decision.getReplayed())) {
+            long found = 0;
+            for (Found each : decision.getFoundList()) {
+                found = 31 * found + StorageKeys.shortHash(each.toByteArray());
+            }
+            effects.add(appliedIndex(), 2L * decision.getStateValue() + (decision.getReplayed() ? 1 : 0), ~found);
+        }
     }
 
     private void changing() {

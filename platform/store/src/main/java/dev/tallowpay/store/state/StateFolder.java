@@ -20,6 +20,7 @@ record StateFolder(Path root) {
             Files.move(replacement(), live, StandardCopyOption.ATOMIC_MOVE);
         }
         Files.createDirectories(live);
+        Folders.delete(scans());
         Folders.sync(root);
         Folders.sync(root.resolve(".."));
         return live;
@@ -28,6 +29,11 @@ record StateFolder(Path root) {
     /** The point of no return: from here on, {@link #settle} yields the checkpoint. If it throws, nothing has changed. */
     void replaceWith(Path checkpoint) throws IOException {
         Files.move(checkpoint, replacement(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Where scans keep their checkpoints. */
+    Path scans() {
+        return root.resolve("scans");
     }
 
     private Path replacement() {

@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.digest.wire.StateReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +37,12 @@ public interface StateMachine extends AutoCloseable {
     /** Says that the history began in format 1, which a state that is built from the log cannot tell. Call before an entry. */
     void beganInFormat1();
 
+    /** The format in force. */
+    int format();
+
+    /** Call before an entry that is stamped with a format. It never goes down. */
+    void enterFormat(int format);
+
     /**
      * Applies the commands of one log entry, in order. Indexes must rise, and may skip.
      *
@@ -63,6 +70,12 @@ public interface StateMachine extends AutoCloseable {
 
     /** What {@link #maintain} would return, without the upkeep. */
     boolean hasRoom();
+
+    /** Begins to take digests of all that is stored, in the background. Call just after an entry. It waits for no disk. */
+    void beginScan();
+
+    /** The recent digests. Replicas that hold the same have the same, however they store it. */
+    StateReport report();
 
     /** Facts for an operator. */
     Map<String, Object> status();

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.digest.Effects;
 import dev.tallowpay.store.state.records.ShardRecord;
 import java.lang.foreign.Arena;
 
@@ -13,7 +14,8 @@ record Storage(
         HeadCache accounts,
         KeyHashes keyHashes,
         ShardKeyFilter tableFilter,
-        ShardKeyFilter archiveFilter) {
+        ShardKeyFilter archiveFilter,
+        Effects effects) {
 
     static Storage of(ShardRecord stored, Table table, Archive archive, MemoryBudget budget, Arena memory) {
         KeyHashes hashes = new KeyHashes(table, stored);
@@ -27,6 +29,7 @@ record Storage(
                 new HeadCache(2 * budget.cacheBytes(), Accounts.CACHE_GRAIN, memory),
                 hashes,
                 tableFilter,
-                new ShardKeyFilter(budget.keyFilterBytes(), memory));
+                new ShardKeyFilter(budget.keyFilterBytes(), memory),
+                new Effects());
     }
 }

@@ -71,6 +71,10 @@ final class StorageKeys {
         return key[KIND_AT] == HEAD;
     }
 
+    static boolean isRow(byte[] key) {
+        return key[KIND_AT] == ROW;
+    }
+
     static boolean isOnceKey(byte[] key) {
         return key[KIND_AT] == ONCE_KEY;
     }

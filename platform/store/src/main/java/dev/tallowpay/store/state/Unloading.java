@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Shelves;
 import dev.tallowpay.store.api.Shipment;
 import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.format.UnknownFormatException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,7 +117,7 @@ final class Unloading {
             Fact fact = Fact.unpack(new Unpacker(packed.toByteArray()), 0);
             InvalidRequest.unless(fact.sides().size() == 1, "a fact is about two accounts");
             return fact;
-        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | UnknownFormatException e) {
             throw Fields.malformed();
         }
     }

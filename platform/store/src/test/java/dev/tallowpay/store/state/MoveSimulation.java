@@ -74,6 +74,10 @@ final class MoveSimulation implements AutoCloseable {
         }
     }
 
+    List<SimulatedGroup> groups() {
+        return groups;
+    }
+
     /** The run is the same, but a cut whose books do not balance does not end it. */
     void leaveCutsUnchecked() {
         checksCuts = false;

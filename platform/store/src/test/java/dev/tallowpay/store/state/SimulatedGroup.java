@@ -70,6 +70,13 @@ final class SimulatedGroup implements AutoCloseable {
         elect();
     }
 
+    /** Both, after each has applied the whole log. */
+    List<StateMachine> caughtUp() {
+        leader = 1 - leader;
+        catchUp();
+        return Stream.of(replicas).map(Replica::state).toList();
+    }
+
     SavedState open(Path checkpoint) throws IOException {
         return SavedState.open(checkpoint, new ShardId(shard, new Placement(founders)), hashBits);
     }
@@ -89,6 +96,10 @@ final class SimulatedGroup implements AutoCloseable {
         leader = random.nextInt(replicas.length);
         term++;
         log.add(new Entry(term, List.of()));
+        catchUp();
+    }
+
+    private void catchUp() {
         for (int index = (int) state().appliedIndex() + 1; index <= log.size(); index++) {
             apply(index, false);
         }

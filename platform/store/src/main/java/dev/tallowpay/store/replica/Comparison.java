@@ -1,0 +1,142 @@
+package dev.tallowpay.store.replica;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.raft.Raft;
+import dev.tallowpay.rpc.Console;
+import dev.tallowpay.store.digest.ScanSchedule;
+import dev.tallowpay.store.digest.Verdict;
+import dev.tallowpay.store.digest.wire.StateReport;
+import dev.tallowpay.store.format.FormatGate;
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Compares this replica's state and build with its peers'. It gives up a state that is outvoted and, as leader, asks for
+ * scans and raises the format. Use on the loop.
+ */
+final class Comparison {
+    private static final System.Logger LOG = System.getLogger(Comparison.class.getName());
+
+    /** Half a second. */
+    private static final int STEP_TICKS = 10;
+
+    private final Raft raft;
+    private final Peers peers;
+    private final Applier applier;
+    private final Intake intake;
+    private final FormatGate gate;
+    private final Clock clock;
+    private final StateReports reports;
+    private final ScanSchedule schedule;
+
+    private long ticks;
+    private volatile long confirmedIndex;
+
+    /** Empty if there is none. */
+    private volatile String dispute = "";
+
+    Comparison(
+            Raft raft,
+            Peers peers,
+            Applier applier,
+            Intake intake,
+            FormatGate gate,
+            Clock clock,
+            ReplicaMetrics metrics) {
+        this.raft = raft;
+        this.peers = peers;
+        this.applier = applier;
+        this.intake = intake;
+        this.gate = gate;
+        this.clock = clock;
+        reports = new StateReports(peers, clock);
+        schedule = new ScanSchedule(clock.nanos());
+        metrics.watchComparison(
+                () -> applier.progress().format(),
+                () -> confirmedIndex,
+                applier::wasOutvoted,
+                () -> !dispute.isEmpty());
+    }
+
+    void hear(int from, ByteString report) {
+        reports.hear(from, report);
+    }
+
+    void tick() {
+        if (++ticks % STEP_TICKS != 0 || !raft.admitted()) {
+            return;
+        }
+        reports.tell(applier.report().toBuilder().setNewestFormat(gate.newest()).build());
+        Map<Integer, StateReport> fresh = reports.fresh();
+        act(Verdict.of(peers.self(), fresh, raft.membership().voters()));
+        if (schedule.due(clock.nanos(), intake.open(), fresh.values()) && intake.canAppend()) {
+            intake.append(gate.newBatch().setDigest(true));
+        }
+    }
+
+    private void act(Verdict verdict) {
+        confirmedIndex = Math.max(confirmedIndex, verdict.confirmedIndex());
+        verdict.outvoted().ifPresent(applier::outvote);
+        String now = verdict.disputed()
+                .filter(_ -> verdict.outvoted().isEmpty())
+                .map(Verdict::describe)
+                .orElse("");
+        if (!now.isEmpty() && dispute.isEmpty()) {
+            LOG.log(
+                    Level.ERROR,
+                    "The state differs from a peer''s in its {0}, and no majority says which is right",
+                    now);
+        }
+        dispute = now;
+    }
+
+    void addTo(Map<String, Object> facts) {
+        facts.put("format", applier.progress().format());
+        facts.put("compared", confirmedIndex);
+        if (applier.wasOutvoted()) {
+            facts.put("outvoted", true);
+        }
+        if (!dispute.isEmpty()) {
+            facts.put("disputed", dispute);
+        }
+    }
+
+    /** A leader takes {@code compare}, which begins a scan, and {@code format N}. The status shows when each is done. */
+    Console before(Console rest) {
+        return words -> {
+            boolean compare = words.equals(List.of("compare"));
+            if (!compare && !(words.size() == 2 && words.getFirst().equals("format"))) {
+                return rest.answer(words);
+            }
+            if (!intake.canAppend()) {
+                throw new IllegalArgumentException("this replica does not lead, or has no room");
+            }
+            if (compare) {
+                schedule.asked(clock.nanos());
+                intake.append(gate.newBatch().setDigest(true));
+            } else {
+                intake.append(gate.raiseTo(Integer.parseInt(words.getLast()), newestFormats()));
+            }
+            return CompletableFuture.completedFuture(new byte[0]);
+        };
+    }
+
+    /** A learner must read the log too. */
+    private Map<String, Integer> newestFormats() {
+        Map<Integer, StateReport> fresh = reports.fresh();
+        Map<String, Integer> formats = new HashMap<>();
+        Stream.concat(raft.membership().members().stream(), peers.others().stream())
+                .filter(replica -> replica != peers.self())
+                .forEach(replica -> formats.merge(
+                        peers.names(List.of(replica)).getFirst(),
+                        fresh.getOrDefault(replica, StateReport.getDefaultInstance())
+                                .getNewestFormat(),
+                        Math::min));
+        return formats;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tallowpay.store.replica;
+
+import static dev.tallowpay.store.replica.TestShard.eventually;
+import static dev.tallowpay.store.replica.TestShard.increment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnknownFieldSet;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.state.Plants;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ComparisonTest {
+    private final TestShard shard;
+
+    ComparisonTest(@TempDir Path folder) throws IOException {
+        shard = new TestShard(folder);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        shard.close();
+    }
+
+    @Test
+    void aWriteWithAFieldThatTheFormatLacksStaysOutOfTheLog() {
+        StoreRequest.Builder newer = increment("k").toBuilder();
+        newer.getTransactionBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(
+                                40,
+                                UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                        .build());
+
+        assertThat(shard.ask(newer.build()).getInvalid()).contains("field 40 of Transaction", "format 3");
+        assertThat(shard.count()).isZero();
+    }
+
+    @Test
+    void aReplicaThatDiffersStaysOutOfUseThroughARestartAndIsRebuilt() throws IOException {
+        writeAndStop();
+        Plants.forgetKey(state(0), "shopper:ada", "k0");
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+        shard.replicas()
+                .forEach(replica -> replica.beforeState = method -> {
+                    if (method.equals("checkpoint") || method.equals("anotherIn")) {
+                        throw new IOException("not yet");
+                    }
+                });
+
+        compareUntil(() -> replica(0).status().containsKey("outvoted"));
+        eventually().until(() -> !replica(0).serving());
+        assertThat(shard.restart(replica(0)).status()).containsEntry("damaged", true);
+        shard.replicas().forEach(replica -> replica.beforeState = _ -> {});
+
+        eventually().until(() -> replica(0).status("damaged").equals(false));
+        compareUntil(() -> !replica(0).status("compared").equals(0L));
+        assertThat(replica(0).gauge("tallowpay_store_outvoted")).isOne();
+        assertThat(shard.dataDir(replica(0).self()).resolve("outvoted/first/CURRENT"))
+                .exists();
+        shard.others(replica(0)).forEach(other -> assertThat(other.status()).doesNotContainKey("outvoted"));
+        assertThat(shard.ask(increment("k0")).getDecision().getReplayed()).isTrue();
+    }
+
+    @Test
+    void threeThatAllDifferSaySoAndKeepTheirStates() throws IOException {
+        writeAndStop();
+        Plants.forgetKey(state(0), "shopper:ada", "k0");
+        Plants.forgetKey(state(1), "shopper:ada", "k1");
+        List.copyOf(shard.replicas()).forEach(shard::restart);
+
+        compareUntil(
+                () -> shard.replicas().stream().allMatch(replica -> replica.gauge("tallowpay_store_disputed") == 1));
+
+        assertThat(shard.count()).isEqualTo(2);
+        shard.replicas().forEach(replica -> assertThat(replica.status()).containsEntry("damaged", false));
+    }
+
+    private void writeAndStop() {
+        shard.ask(increment("k0"));
+        shard.ask(increment("k1"));
+        long commit = (Long) shard.statusOfLeader().getOrDefault("commit", 0L);
+        eventually()
+                .until(() -> shard.replicas().stream().allMatch(replica -> (Long) replica.status("applied") >= commit));
+        shard.replicas().forEach(TestReplica::stop);
+    }
+
+    /** Whether or not this leader takes the command, one asks by itself within the wait. */
+    private void compareUntil(Callable<Boolean> done) {
+        eventually()
+                .until(() -> shard.replicas().stream()
+                        .noneMatch(replica -> replica.status("role").equals("rejoining")));
+        eventually()
+                .ignoreException(CompletionException.class)
+                .until(() -> shard.leader().command("compare").length == 0);
+        eventually().until(done);
+    }
+
+    private TestReplica replica(int seat) {
+        return shard.replicas().get(seat);
+    }
+
+    private Path state(int seat) {
+        return shard.dataDir(replica(seat).self()).resolve("state");
+    }
+}

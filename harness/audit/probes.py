@@ -33,8 +33,6 @@ async def probe(caller: Caller, input_topic: str, isolation_topic: str) -> None:
     caller.topic = input_topic
     await caller.expect(200, "", SHOP, "PUT /v1/products/a", {"price": 100})
     await caller.expect(201, "", BANK, "POST /v1/top-ups", {"shopper": "ann", "amount": 150})
-    # The top-up has a second to arrive.
-    await asyncio.sleep(1)
     await _bad_input(caller)
     caller.topic = isolation_topic
     await _isolation(caller)

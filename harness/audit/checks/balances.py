@@ -1,5 +1,6 @@
 """Balances and ends of feeds read during the run: the account had each, and recently enough."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
@@ -48,9 +49,12 @@ def _transfer(effect: Effect, payers: dict[str, str]) -> tuple[str, Likeness] | 
 
 
 class Accounts:
-    """Each owner's progress through its own payments, and through credits from others."""
+    """Each owner's progress through what must show at once, which is its own payments and the
+    top-ups that were answered, and through all credits from others."""
 
-    def __init__(self, books: Books, keys: Keys) -> None:
+    def __init__(self, history: History, books: Books, keys: Keys) -> None:
+        # An earlier release answered a top-up before its credit had arrived.
+        upgraded = max((r.end for r in history.rounds if r.name == "upgrade"), default=-math.inf)
         checkouts = (effect for effect in keys.effects if effect.call.kind == "checkout")
         payers = {str(effect.order_id): effect.call.caller for effect in checkouts}
         paid: dict[str, dict[Likeness, list[float]]] = defaultdict(lambda: defaultdict(list))
@@ -60,7 +64,9 @@ class Accounts:
                 payee, likeness = transfer
                 paid[effect.call.caller][likeness].append(effect.known)
                 got[payee][likeness].append(effect.known)
-        self.debits = {owner: Progress(es, paid[owner]) for owner, es in books.events.items()}
+                if effect.call.kind == "top_up" and effect.sent > upgraded:
+                    paid[payee][likeness].append(effect.answered)
+        self.at_once = {owner: Progress(es, paid[owner]) for owner, es in books.events.items()}
         self.credits = {owner: Progress(es, got[owner]) for owner, es in books.events.items()}
 
 
@@ -69,7 +75,7 @@ def balances(history: History, books: Books, accounts: Accounts) -> list[Finding
     settled = Finding("settlement within 1 s when healthy", "reads")
     reads = defaultdict(list)
     for call in history.calls:
-        if call.succeeded and call.caller in accounts.debits and _shows_the_end(call):
+        if call.succeeded and call.caller in accounts.at_once and _shows_the_end(call):
             reads[call.caller].append(call)
     for owner, calls in reads.items():
         latest = {balance: i for i, balance in enumerate(books.running_balances(owner))}
@@ -79,7 +85,7 @@ def balances(history: History, books: Books, accounts: Accounts) -> list[Finding
                 position = latest.get(result["balance"], -1)
             else:
                 position = cursor_of(call) + len(result["events"])
-            needed = accounts.debits[owner].before(read.sent)
+            needed = accounts.at_once[owner].before(read.sent)
             fresh.require(position >= needed, f"at event {position}, not {needed}", call)
             due = read.sent - SETTLEMENT_LIMIT_S
             if history.healthy(due, read.ended):

@@ -17,7 +17,7 @@ def declines(history: History, books: Books, accounts: Accounts) -> Finding:
             left[event["order_id"]] += event["change"]
     lowest_from = {
         owner: list(accumulate(reversed(books.running_balances(owner)), min))[::-1]
-        for owner in accounts.debits
+        for owner in accounts.at_once
     }
     for call in history.calls:
         answer, body = call.answer, call.body or {}
@@ -25,7 +25,7 @@ def declines(history: History, books: Books, accounts: Accounts) -> Finding:
             continue
         if call.kind == "checkout" and answer.status == 402:
             replayed = "idempotent-replayed" in answer.headers
-            since = 0 if replayed else accounts.debits[call.caller].before(answer.sent)
+            since = 0 if replayed else accounts.at_once[call.caller].before(answer.sent)
             lowest = lowest_from[call.caller][since]
             finding.require(lowest < body["expected_total"], f"there was always {lowest}", call)
         elif call.kind == "refund" and answer.status == 409:

@@ -1,5 +1,6 @@
 """Works out the fate of every key, and requires that all answers about it agree."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -14,11 +15,14 @@ CLOSE_LIMIT_S = 15
 
 @dataclass
 class Effect:
-    """An applied write. It took effect after `sent`, and had done so by `known`."""
+    """An applied write. It took effect after `sent`, and had done so by `known`.
+
+    `answered` is when the write itself was first answered 2xx, if ever."""
 
     call: Call
     attempt: Attempt
     known: float
+    answered: float
     order_id: str | None
 
     @property
@@ -72,7 +76,8 @@ class Keys:
             self._judge_replays(calls, attempts[0][0], attempts[0][1])
         if "applied" in states and attempts:
             order_id = next((r["order_id"] for _, _, r in results if "order_id" in r), None)
-            self.effects.append(Effect(*attempts[0], known, order_id))
+            answered = min((a.ended for c, a, _ in settled if c.kind in WRITES), default=math.inf)
+            self.effects.append(Effect(*attempts[0], known, answered, order_id))
         else:
             self.without_effect += writes
 

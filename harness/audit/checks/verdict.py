@@ -30,7 +30,7 @@ CASES_SHOWN = 3
 
 def findings_of(history: History) -> list[Finding]:
     keys, books = Keys(history), Books(history)
-    accounts = Accounts(books, keys)
+    accounts = Accounts(history, books, keys)
     return [
         keys.once,
         exactly_once(books, keys),

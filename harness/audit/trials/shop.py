@@ -1,6 +1,5 @@
 """The parties and goods that the trials share."""
 
-import asyncio
 
 from audit.caller import Caller
 from audit.record import Json
@@ -16,8 +15,6 @@ async def open_shop(caller: Caller) -> None:
     for sku in ("a", *LONG_SKUS):
         await caller.expect(200, "", SELLER, f"PUT /v1/products/{sku}", {"price": 1})
     await caller.expect(201, "", MINT, "POST /v1/top-ups", {"shopper": "buyer", "amount": 10**6})
-    # The top-up has a second to arrive.
-    await asyncio.sleep(1)
 
 
 async def expect_unused(caller: Caller, key: str) -> None:

@@ -16,6 +16,7 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
         long replayed = 0;
         Span requestId = Span.EMPTY;
         Span found = Span.EMPTY;
+        Span sentReference = Span.EMPTY;
         Success result = success;
         for (var field = new FieldReader(decision); field.next(); ) {
             switch (field.number()) {
@@ -24,6 +25,7 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
                 case Decision.REQUEST_ID_FIELD_NUMBER -> requestId = field.span();
                 case Decision.FOUND_FIELD_NUMBER -> found = field.span();
                 case Decision.KEY_FIELD_NUMBER -> result = success.under(field.span());
+                case Decision.SENT_REFERENCE_FIELD_NUMBER -> sentReference = field.span();
                 default -> {}
             }
         }
@@ -31,7 +33,7 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
             FieldWriter response = exchange.writer()
                     .integer(Response.REPLAYED_FIELD_NUMBER, replayed)
                     .span(Response.REQUEST_ID_FIELD_NUMBER, requestId);
-            result.writeTo(response, found);
+            (replayed == 0 ? result : result.replayed(sentReference)).writeTo(response, found);
             exchange.answer(response);
         } else {
             notApplied(Trusted.parse(Decision.parser(), decision));

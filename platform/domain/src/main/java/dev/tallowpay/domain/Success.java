@@ -17,6 +17,11 @@ public interface Success {
         return this;
     }
 
+    /** For a replay. The reference is that of a credit which the first attempt sent to another shard, or empty. */
+    default Success replayed(Span sentReference) {
+        return this;
+    }
+
     /** A result that repeats the request's operation. */
     record Echo(int responseField, RequestView request) implements Success {
         @Override

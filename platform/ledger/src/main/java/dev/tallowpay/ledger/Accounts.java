@@ -68,10 +68,10 @@ final class Accounts {
      * The {@link StoreRequest} for a transfer from the caller. It is made if the caller can afford the amount. The payee's
      * side goes into the outbox in the same step, and cannot fail.
      *
-     * @param orderId empty if there is none
+     * @param reference by which the credit is found in the payee's account: the order's id, if there is an order
      * @param declined the result if the caller cannot
      */
-    byte[] transfer(Exchange exchange, Span payee, long amount, Event.Kind kind, Span orderId, Span declined) {
+    byte[] transfer(Exchange exchange, Span payee, long amount, Event.Kind kind, Span reference, Span declined) {
         Span payer = exchange.view().caller();
         FieldWriter transfer = exchange.writer().begin(StoreRequest.TRANSFER_FIELD_NUMBER);
         exchange.view().writeOnceKey(transfer.begin(Transfer.ONCE_FIELD_NUMBER)).end();
@@ -79,7 +79,7 @@ final class Accounts {
         transfer.begin(Transfer.CREDIT_FIELD_NUMBER)
                 .span(Credit.PAYER_FIELD_NUMBER, payer)
                 .integer(Credit.AMOUNT_FIELD_NUMBER, amount)
-                .span(Credit.REFERENCE_FIELD_NUMBER, orderId)
+                .span(Credit.REFERENCE_FIELD_NUMBER, reference)
                 .integer(Credit.KIND_FIELD_NUMBER, kind.getNumber())
                 .integer(Credit.TIME_UNIX_MS_FIELD_NUMBER, wallClock.millis())
                 .sint64(Credit.PAYEE_INITIAL_FIELD_NUMBER, opening(payee))

@@ -50,6 +50,11 @@ final class Courier {
         }
     }
 
+    /** For a parcel that somebody waits for. */
+    void takeAtOnce(Parcel parcel, Consumer<Receipt> delivered, Runnable failed) {
+        deliver(parcel.getDestination(), List.of(new Consignment(parcel, delivered, failed)));
+    }
+
     void handedIn() {
         if (--expected == 0) {
             deliverAll();

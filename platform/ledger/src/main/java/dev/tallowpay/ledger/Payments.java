@@ -16,6 +16,7 @@ import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.SentCredit;
 import dev.tallowpay.domain.Success;
 import dev.tallowpay.domain.TopUp;
 import dev.tallowpay.rpc.wire.FieldReader;
@@ -23,6 +24,7 @@ import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Branch;
 import dev.tallowpay.store.api.Condition;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -48,6 +50,26 @@ final class Payments {
                     .span(Receipt.ORDER_ID_FIELD_NUMBER, orderId)
                     .integer(Receipt.TOTAL_FIELD_NUMBER, total)
                     .end();
+        }
+    }
+
+    /** @param reference of the credit that the answer must wait for; empty if there is none */
+    private record ToppedUp(RequestView request, Span shopper, Span reference) implements Success {
+        @Override
+        public Success replayed(Span sentReference) {
+            return new ToppedUp(request, shopper, sentReference);
+        }
+
+        @Override
+        public void writeTo(FieldWriter response, Span found) {
+            response.presentSpan(Response.TOPPED_UP_FIELD_NUMBER, request.operation());
+            if (reference.length() > 0) {
+                response.begin(Response.AWAITED_FIELD_NUMBER)
+                        .span(SentCredit.PAYER_FIELD_NUMBER, request.caller())
+                        .span(SentCredit.PAYEE_FIELD_NUMBER, shopper)
+                        .span(SentCredit.REFERENCE_FIELD_NUMBER, reference)
+                        .end();
+            }
         }
     }
 
@@ -141,9 +163,12 @@ final class Payments {
     void topUp(Exchange exchange) {
         TopUp topUp = exchange.request().getTopUp();
         Span shopper = Span.of(Party.SHOPPER.subject(topUp.getShopper()));
+        // Not made from the key, which can be paid again after an accepted loss. It is shorter than any order id.
+        Span reference =
+                Span.of(Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX));
         exchange.decide(
-                new Success.Echo(Response.TOPPED_UP_FIELD_NUMBER, exchange.view()),
-                accounts.transfer(exchange, shopper, topUp.getAmount(), Event.Kind.TOP_UP, Span.EMPTY, AT_ISSUE_LIMIT));
+                new ToppedUp(exchange.view(), shopper, reference),
+                accounts.transfer(exchange, shopper, topUp.getAmount(), Event.Kind.TOP_UP, reference, AT_ISSUE_LIMIT));
     }
 
     private static Branch.Builder reject(Rejection.Reason reason) {

@@ -10,7 +10,10 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -45,9 +48,13 @@ final class Settlement {
         }
     }
 
+    private record Stream(int source, int destination) {}
+
     private final List<Duty> duties = new ArrayList<>();
     private final List<Relay> relays = new ArrayList<>();
     private final IntFunction<Relay> newRelay;
+    private final Map<Stream, UrgentRelay> urgentRelays = new HashMap<>();
+    private final Function<Stream, UrgentRelay> newUrgentRelay;
     private final Loop loop;
     private final Gauge lagSeconds;
     private final Gauge backlogSends;
@@ -75,6 +82,7 @@ final class Settlement {
         Background store = new Background(node, Flow.SETTLEMENT);
         Courier courier = new Courier(loop, store);
         newRelay = shard -> new Relay(loop, store, courier, shard, delivered);
+        newUrgentRelay = stream -> new UrgentRelay(store, courier, stream.source(), stream.destination(), delivered);
         assign(node.roster(), node.self().index());
         node.onRoster(roster -> assign(roster, node.self().index()));
     }
@@ -109,6 +117,17 @@ final class Settlement {
             } else {
                 duties.add(new Duty(relay, rank, SWEEP_TICKS * (ledgers - WATCHERS), SWEEP_TICKS * rank));
             }
+        }
+    }
+
+    /** Tries at once to carry what one shard has for another, and then runs {@code tried}. */
+    void hurry(int source, int destination, Runnable tried) {
+        if (source == destination) {
+            tried.run();
+        } else {
+            urgentRelays
+                    .computeIfAbsent(new Stream(source, destination), newUrgentRelay)
+                    .carry(tried);
         }
     }
 

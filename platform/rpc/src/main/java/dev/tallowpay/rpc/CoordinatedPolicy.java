@@ -24,7 +24,7 @@ public final class CoordinatedPolicy implements Policy {
     public Service outbound(Node node, Tier to, Flow flow, int shard, Service wire) {
         boolean backstop = flow.live() && node.self().tier() != Tier.GATEWAY;
         var target = flow.queueTarget().multipliedBy(backstop ? BACKSTOP_FACTOR : 1);
-        Swamping swamping = node.self().tier() == Tier.GATEWAY ? swampingOf(target, node.loop()) : null;
+        Swamping swamping = flow.live() && node.self().tier() == Tier.GATEWAY ? swampingOf(target, node.loop()) : null;
         var limit = new QueueDelayLimit(target, node.loop(), swamping);
         Clock clock = node.loop().roughClock();
         var gate = node.self().tier() == Tier.GATEWAY

@@ -142,9 +142,18 @@ class RolledBackShardTest {
         // On the operator's mistaken word they reuse sequence numbers that the payees have seen, and go past them.
         Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYERS).ok();
         for (int i = 0; i < 10; i++) {
-            assertThat(cluster.write(operator, "POST /v1/top-ups", "t" + i, topUp)
-                            .status())
-                    .isEqualTo(201);
+            String key = "t" + i;
+            await(() -> {
+                // The payee's shard is down, so the top-up is applied and not yet answered.
+                assertThat(cluster.attempt(cluster.gateway(0), operator, "POST /v1/top-ups", key, topUp)
+                                .definite())
+                        .isFalse();
+                return cluster.read(operator, "/v1/keys/" + key)
+                        .body()
+                        .path("state")
+                        .asText()
+                        .equals("applied");
+            });
         }
 
         assertFoundOut(cluster, PAYERS);

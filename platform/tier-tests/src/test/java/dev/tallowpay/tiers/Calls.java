@@ -7,6 +7,7 @@ import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.Page;
 import dev.tallowpay.domain.Party;
+import dev.tallowpay.domain.ReadAccount;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.SetPrice;
@@ -56,7 +57,7 @@ final class Calls {
     }
 
     static Request.Builder account(String subject) {
-        return by(subject, "").setReadAccount(Nothing.getDefaultInstance());
+        return by(subject, "").setReadAccount(ReadAccount.getDefaultInstance());
     }
 
     static Request.Builder events(String subject, long after, int limit) {

@@ -4,10 +4,14 @@ import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.sim.VirtualTime;
+import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Giving;
 import dev.tallowpay.store.api.Move;
+import dev.tallowpay.store.api.Query;
+import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.api.Transfers;
 import dev.tallowpay.store.replica.SoleCreditCheck;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -16,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** One shard's real state machine, with no replication. */
@@ -59,6 +64,17 @@ final class Shard implements AutoCloseable {
                         StoreResponse.parser(),
                         serve(StoreRequest.newBuilder().setGive(move).build().toByteArray()))
                 .getGiving();
+    }
+
+    /** Empty unless the owner's slot is open here. An account that has not moved counts as 0. */
+    Optional<Long> balanceOf(String owner) {
+        Query.Builder query =
+                Query.newBuilder().setOwner(owner).addReads(Read.newBuilder().setCounter(Transfers.balance(0)));
+        byte[] response =
+                serve(StoreRequest.newBuilder().setQuery(query).build().toByteArray());
+        return Trusted.parse(StoreResponse.parser(), response).getFindings().getFoundList().stream()
+                .map(Found::getNumber)
+                .findAny();
     }
 
     byte[] serve(byte[] request) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.tiers;
 
+import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
@@ -10,6 +11,7 @@ import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.pricing.PricingSettings;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Role;
@@ -67,6 +69,7 @@ final class World implements AutoCloseable {
     private final Host gateway = new Host(time);
     private final List<Consumer<Roster>> rosterListeners = new ArrayList<>();
     private final Map<StoreRequest.KindCase, Integer> served = new EnumMap<>(StoreRequest.KindCase.class);
+    private final CreditWait credits;
     private Roster roster;
     private int attempts;
 
@@ -93,6 +96,8 @@ final class World implements AutoCloseable {
         for (int i = 0; i < pricingNodes; i++) {
             pricing.add(startPricing(i, settings));
         }
+        credits = new CreditWait(
+                new FakeNode(this, slots(Tier.GATEWAY, 1).getFirst(), gateway, new PrometheusRegistry()));
     }
 
     /** It holds no slots, and the map never says that it does. */
@@ -182,6 +187,18 @@ final class World implements AutoCloseable {
                 new Call(context, placement.shardOf(request.getCaller()), body),
                 done);
         return requestId;
+    }
+
+    /** Goes on as a gateway does with a top-up, whose answer waits for its credit. */
+    String sendAndAwaitCredit(int pricingNode, Request.Builder request, Duration budget, Consumer<Reply> done) {
+        CallContext attempt = CallContext.of(Flow.PAYMENT, Deadline.after(budget, time), Trace.NONE);
+        return send(pricingNode, request, budget, reply -> {
+            if (reply instanceof Reply.Answer answer && CreditWait.isNeededBy(answer)) {
+                credits.await(answer, attempt, done);
+            } else {
+                done.accept(reply);
+            }
+        });
     }
 
     Reply attempt(int pricingNode, Request.Builder request) {

@@ -1,5 +1,6 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.domain.CreditWait;
 import dev.tallowpay.gateway.admission.Responses.Postponement;
 import dev.tallowpay.overload.ByteAllowance;
 import dev.tallowpay.overload.Claim;
@@ -37,6 +38,7 @@ final class FlowAdmission implements Backlog.Outlet {
     private final Clock clock;
     private final WorkObserver observer;
     private final Service pricing;
+    private final CreditWait credits;
     private final Reception reception;
     private final TrafficClass traffic;
     private final Headroom.Lane lane;
@@ -66,6 +68,7 @@ final class FlowAdmission implements Backlog.Outlet {
         this.clock = clock;
         this.observer = node.observer();
         this.pricing = node.dependency(Tier.PRICING);
+        this.credits = new CreditWait(node);
         this.reception = reception;
         this.traffic = traffic;
         this.closes = new AwaitedCloses(clock);
@@ -299,13 +302,8 @@ final class FlowAdmission implements Backlog.Outlet {
                 landed(context.feedback().landedBy(clock.nanos()));
             }
             switch (reply) {
-                case Reply.Answer answer -> answered(job, answer, clock.nanos() - readyAt);
-                case Reply.Unknown _ -> {
-                    if (job.head().keyed()) {
-                        reception.leftInDoubt(job.head());
-                    }
-                    seeOff(job.head(), job.visit(), reply, job.done());
-                }
+                case Reply.Answer answer -> answered(job, context, answer, clock.nanos() - readyAt);
+                case Reply.Unknown _ -> leaveInDoubt(job, reply);
                 case Reply.Refused(Cause cause) -> refused(cause);
             }
         }
@@ -342,7 +340,7 @@ final class FlowAdmission implements Backlog.Outlet {
         }
     }
 
-    private void answered(Job job, Reply.Answer answer, long latencyNanos) {
+    private void answered(Job job, CallContext context, Reply.Answer answer, long latencyNanos) {
         traffic.pacer().answered(latencyNanos);
         if (job.visit() == Visit.FIRST) {
             traffic.observeAnswer(Responses.replayed(answer));
@@ -357,10 +355,29 @@ final class FlowAdmission implements Backlog.Outlet {
             job.done().accept(new Verdict(answer, reception.seeOffEarly(job.head(), job.visit(), traffic)));
         } else if (postponed == Postponement.IN_A_FAULT) {
             job.done().accept(new Verdict(answer, reception.seeOff(job.head(), job.visit(), traffic)));
+        } else if (CreditWait.isNeededBy(answer)) {
+            credits.await(answer, context, reply -> {
+                if (reply instanceof Reply.Answer spendable) {
+                    finish(job, spendable);
+                } else {
+                    leaveInDoubt(job, reply);
+                }
+            });
         } else {
-            reception.answered(job.head(), job.visit(), traffic);
-            job.done().accept(new Verdict(answer, 0, null));
+            finish(job, answer);
         }
+    }
+
+    private void finish(Job job, Reply.Answer answer) {
+        reception.answered(job.head(), job.visit(), traffic);
+        job.done().accept(new Verdict(answer, 0, null));
+    }
+
+    private void leaveInDoubt(Job job, Reply unknown) {
+        if (job.head().keyed()) {
+            reception.leftInDoubt(job.head());
+        }
+        seeOff(job.head(), job.visit(), unknown, job.done());
     }
 
     @Override

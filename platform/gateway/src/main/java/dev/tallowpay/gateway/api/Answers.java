@@ -79,6 +79,9 @@ final class Answers {
             if (response.hasRejection()) {
                 return rejected(response.getRejection(), verdict).with(Header.OUTCOME, write ? REFUSED : null);
             }
+            if (response.hasAwaited()) {
+                throw new IllegalArgumentException("the edge has not waited for the credit");
+            }
             Outbound settled = response.hasDecline()
                     ? declined(response).with(Header.OUTCOME, NOT_APPLIED)
                     : new Outbound(Results.status(response), JSON, Results.write(writer, response, caller))

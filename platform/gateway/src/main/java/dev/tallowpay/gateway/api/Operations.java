@@ -9,6 +9,7 @@ import dev.tallowpay.domain.Item;
 import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Nothing;
 import dev.tallowpay.domain.Page;
+import dev.tallowpay.domain.ReadAccount;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
@@ -60,7 +61,7 @@ final class Operations {
                 request.setSetPrice(JsonReader.parse(body, Operations::price).setSku(target.segment(0)));
             case REFUND -> request.setRefund(JsonReader.parse(body, Operations::refund));
             case TOP_UP -> request.setTopUp(JsonReader.parse(body, Operations::topUp));
-            case READ_ACCOUNT -> request.setReadAccount(NOTHING);
+            case READ_ACCOUNT -> request.setReadAccount(ReadAccount.getDefaultInstance());
             case LIST_ORDERS -> request.setListOrders(page(target));
             case LIST_EVENTS -> request.setListEvents(page(target));
             case LOOK_UP_KEY -> request.setLookUpKey(NOTHING).setKey(keyIn(target));

@@ -39,7 +39,7 @@ final class Pages {
                     });
             json.member("change", event.getChange());
             json.member("counterparty", event.getCounterparty());
-            if (!event.getOrderId().isEmpty()) {
+            if (event.getKind() != Event.Kind.TOP_UP && !event.getOrderId().isEmpty()) {
                 json.member("order_id", event.getOrderId());
             }
         });

@@ -53,7 +53,7 @@ final class Results {
             case ORDERS -> new Pages(json).orders(response.getOrders(), caller);
             case EVENTS -> new Pages(json).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);
-            case DECLINE, REJECTION, RESULT_NOT_SET ->
+            case DECLINE, REJECTION, CREDIT_ARRIVED, RESULT_NOT_SET ->
                 throw new IllegalArgumentException(response.getResultCase() + " is no success");
         }
         requestId(json, response);

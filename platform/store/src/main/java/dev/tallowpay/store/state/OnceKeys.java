@@ -1,8 +1,11 @@
 package dev.tallowpay.store.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tallowpay.rpc.wire.FieldWriter;
+import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Decision;
 import dev.tallowpay.store.api.KeyRef;
 import dev.tallowpay.store.api.OnceKey;
@@ -196,12 +199,18 @@ final class OnceKeys {
 
     @Nullable
     KeyRecord find(byte[] ownerKey, byte[] storageKey) {
-        FlatKey once = paid.find(storageKey);
-        if (once != null) {
+        Payment payment = paid.find(storageKey);
+        if (payment != null) {
+            FlatKey once = requireNonNull(payment.debit()).once();
+            FieldWriter decision = once.writeDecision(new FieldWriter());
+            if (payment.credited() == null) {
+                decision.span(
+                        Decision.SENT_REFERENCE_FIELD_NUMBER,
+                        Span.of(payment.credit().reference()));
+            }
             return KeyRecord.newBuilder()
                     .setFingerprint(ByteString.copyFrom(once.fingerprint()))
-                    .setDecision(ByteString.copyFrom(
-                            once.writeDecision(new FieldWriter()).finish()))
+                    .setDecision(ByteString.copyFrom(decision.finish()))
                     .build();
         }
         if (!filter.mayContain(StorageKeys.shortHash(storageKey))
@@ -231,7 +240,7 @@ final class OnceKeys {
 
     /** The reads are left out: they can be long, and only a replay needs them. */
     private static Decision stateOf(KeyRecord record) {
-        return replayOf(record).toBuilder().clearFound().build();
+        return replayOf(record).toBuilder().clearFound().clearSentReference().build();
     }
 
     private static Decision replayOf(KeyRecord record) {

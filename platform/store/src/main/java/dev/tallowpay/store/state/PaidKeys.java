@@ -30,13 +30,14 @@ final class PaidKeys {
         filter.prefetch(hashes);
     }
 
+    /** The payment that has the key in its debit. */
     @Nullable
-    FlatKey find(byte[] storageKey) {
+    Payment find(byte[] storageKey) {
         long hash = archive.hasher().of(storageKey, 0);
         if (!filter.mayContainIndexed(hash)) {
             return null;
         }
-        FlatKey found = archive.keys()
+        Payment found = archive.keys()
                 .find(
                         hash,
                         position -> origins.counts(storageKey, position)
@@ -48,14 +49,14 @@ final class PaidKeys {
         return found;
     }
 
-    private static @Nullable FlatKey confirm(Fact fact, byte[] storageKey) {
+    private static @Nullable Payment confirm(Fact fact, byte[] storageKey) {
         if (!(fact instanceof Payment payment) || payment.debit() == null) {
             return null;
         }
         FlatKey once = payment.debit().once();
         return Arrays.equals(
                         StorageKeys.onceKey(StorageKeys.owner(payment.credit().payer()), once.key()), storageKey)
-                ? once
+                ? payment
                 : null;
     }
 }

@@ -82,7 +82,13 @@ final class MoveCallers {
 
     void check(Write write, StoreResponse answer) {
         if (!answer.hasNotHere()) {
-            assertThat(answer).as("%s", write).isEqualTo(model.answer(write.request()));
+            StoreResponse.Builder comparable = answer.toBuilder();
+            // The model has one shard, so it sends nothing.
+            if (!answer.getDecision().getSentReference().isEmpty()) {
+                assertThat(answer.getDecision().getReplayed()).as("%s", write).isTrue();
+                comparable.getDecisionBuilder().clearSentReference();
+            }
+            assertThat(comparable.build()).as("%s", write).isEqualTo(model.answer(write.request()));
         }
     }
 

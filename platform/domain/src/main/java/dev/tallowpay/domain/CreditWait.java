@@ -1,0 +1,64 @@
+package dev.tallowpay.domain;
+
+import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.CallContext;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Node;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Tier;
+import dev.tallowpay.rpc.wire.FieldReader;
+import dev.tallowpay.rpc.wire.Span;
+import dev.tallowpay.store.api.Placement;
+import java.util.function.Consumer;
+
+/**
+ * Holds a top-up's answer at the gateway until the shopper can spend the money.
+ *
+ * <p>The wait is a call of its own, in the flow of settlement and on the route to the shopper's shard. The payment's call has
+ * ended by then, so a slow or stalled shopper's shard costs the operator's route neither room nor reputation.
+ */
+public final class CreditWait {
+    private final Service pricing;
+    private final Routing routing;
+
+    public CreditWait(Node gateway) {
+        pricing = gateway.dependency(Tier.PRICING);
+        routing = new Routing(gateway);
+    }
+
+    /** Whether the answer may not be given yet. */
+    public static boolean isNeededBy(Reply.Answer answer) {
+        return new FieldReader(Span.of(answer.body())).seek(Response.AWAITED_FIELD_NUMBER);
+    }
+
+    /**
+     * Ends, by the attempt's deadline, with an answer that may be given or with {@link Reply.Unknown}. It never refuses, since
+     * the key is applied.
+     */
+    public void await(Reply.Answer answer, CallContext attempt, Consumer<Reply> done) {
+        Response response = answer.as(Response.parser());
+        SentCredit credit = response.getAwaited();
+        Request request = Request.newBuilder()
+                .setCaller(credit.getPayee())
+                .setReadAccount(ReadAccount.newBuilder().setAwaited(credit))
+                .build();
+        Call call = new Call(
+                CallContext.of(Flow.SETTLEMENT, attempt.deadline(), attempt.trace()),
+                routing.shardOfSlot(Placement.slotOf(credit.getPayee())),
+                request.toByteArray());
+        pricing.call(call, reply -> done.accept(conclude(response, reply)));
+    }
+
+    private static Reply conclude(Response held, Reply ofWait) {
+        return switch (ofWait) {
+            case Reply.Answer answer ->
+                answer.as(Response.parser()).hasCreditArrived()
+                        ? Reply.Answer.of(held.toBuilder().clearAwaited().build())
+                        : new Reply.Unknown(Cause.UNAVAILABLE);
+            case Reply.Refused(Cause cause) -> new Reply.Unknown(cause);
+            case Reply.Unknown unknown -> unknown;
+        };
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tallowpay.gateway.admission;
+
+import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.domain.Nothing;
+import dev.tallowpay.domain.Response;
+import dev.tallowpay.domain.SentCredit;
+import dev.tallowpay.domain.TopUp;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Flow;
+import dev.tallowpay.rpc.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Top-ups that their operator's shard applies at once, while the shopper's is stalled from second 10 to 14. */
+class AwaitedCreditTest {
+    private static final int PER_SECOND = 1_000;
+    private static final Response SPENDABLE =
+            Response.newBuilder().setToppedUp(TopUp.newBuilder().setAmount(5)).build();
+    private static final Reply SENT = Reply.Answer.of(SPENDABLE.toBuilder()
+            .setAwaited(SentCredit.newBuilder().setPayee("shopper:ann").setReference("r"))
+            .build());
+    private static final Reply ARRIVED = Reply.Answer.of(
+            Response.newBuilder().setCreditArrived(Nothing.getDefaultInstance()).build());
+
+    private final EdgeBench bench = new EdgeBench(1, 2);
+    private final Windows organic = new Windows();
+    private final Windows payments = new Windows();
+    private final Windows waits = new Windows();
+    private final List<Reply> firstReplies = new ArrayList<>();
+    private final List<Long> answeredAt = new ArrayList<>();
+
+    @Test
+    void theyAreUnknownMeanwhileAndTheOperatorsRouteRefusesNone() {
+        bench.guardRoutes();
+        bench.pricing = (call, done) -> {
+            boolean wait = call.context().flow() == Flow.SETTLEMENT;
+            (wait ? waits : payments).count(bench.nanos());
+            long answerAt = (wait && stalled(bench.nanos()) ? 14 * SECOND : bench.nanos()) + SECOND / 200;
+            long deadline = call.context().deadline().nanos();
+            Reply reply = answerAt > deadline ? new Reply.Unknown(Cause.EXPIRED) : wait ? ARRIVED : SENT;
+            bench.at(Math.min(answerAt, deadline), () -> done.accept(reply));
+        };
+        for (int i = 0; i < 20 * PER_SECOND; i++) {
+            long key = (i + 1) * 0x9E3779B97F4A7C15L;
+            bench.at(i * SECOND / PER_SECOND, () -> {
+                organic.count(bench.nanos());
+                sendEachSecondUntilAnswered(key, true);
+            });
+        }
+        bench.runUntil(20 * SECOND);
+
+        assertThat(answeredAt)
+                .hasSizeGreaterThan(15 * PER_SECOND)
+                .noneMatch(at -> stalled(at - SECOND / 100) && stalled(at));
+        assertThat(firstReplies).noneMatch(Reply.Refused.class::isInstance);
+        assertThat(payments.worstOver(organic, PER_SECOND)).isBetween(1.0, 1.2);
+        assertThat(waits.worstOver(organic, PER_SECOND)).isBetween(1.0, 1.2);
+    }
+
+    private static boolean stalled(long nanos) {
+        return nanos > 10 * SECOND && nanos < 14 * SECOND;
+    }
+
+    private void sendEachSecondUntilAnswered(long key, boolean first) {
+        bench.checkOut(0, key, 0, 0, null, verdict -> {
+            if (first) {
+                firstReplies.add(verdict.reply());
+            }
+            if (verdict.reply() instanceof Reply.Answer answer) {
+                assertThat(answer.as(Response.parser())).isEqualTo(SPENDABLE);
+                answeredAt.add(bench.nanos());
+            } else {
+                assertThat(verdict.retryAfterNanos()).isPositive();
+                bench.at(bench.nanos() + SECOND, () -> sendEachSecondUntilAnswered(key, false));
+            }
+        });
+    }
+}

@@ -111,7 +111,11 @@ public final class Api implements RequestHandler {
             if (!(read ? route.method.equals("GET") : request.methodIs(route.method))) {
                 BadRequest wrong = Problem.WRONG_METHOD.because(route.template + " takes " + route.method);
                 exchange.end(answers.to(wrong, !read).with(Header.ALLOW, route.allowed()));
-            } else if (route == Route.OPENAPI) {
+                return;
+            }
+            // A query that was ignored would give an answer to another question.
+            var _ = target.parameters();
+            if (route == Route.OPENAPI) {
                 exchange.end(new Outbound(200, Answers.JSON, OPEN_API));
             } else if (route == Route.READY) {
                 exchange.end(answers.readiness(!draining));

@@ -19,7 +19,7 @@ import dev.tallowpay.gateway.api.JsonReader.Members;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
 import io.netty.util.AsciiString;
-import java.util.List;
+import java.util.Map;
 
 /** Reads what a request asks for from its path, query and body. */
 final class Operations {
@@ -31,7 +31,6 @@ final class Operations {
     private static final Names PRICE = new Names("price");
     private static final Names REFUND = new Names("order_id", "amount");
     private static final Names TOP_UP = new Names("shopper", "amount");
-    private static final List<String> PAGE = List.of("after", "limit");
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
 
     private Operations() {}
@@ -146,14 +145,14 @@ final class Operations {
     }
 
     private static Page.Builder page(Target target) throws BadRequest {
-        target.allowParameters(PAGE);
-        String after = target.parameter("after");
-        String limit = target.parameter("limit");
-        long position = after == null ? 0 : Texts.wholeNumber(after);
+        Map<String, String> parameters = target.parameters();
+        String after = parameters.getOrDefault("after", "");
+        String limit = parameters.getOrDefault("limit", "");
+        long position = after.isEmpty() ? 0 : Texts.wholeNumber(after);
         if (position < 0) {
             throw Problem.INVALID_FIELD.because("after must be the cursor that an earlier page gave as next");
         }
-        long size = limit == null ? Limits.DEFAULT_PAGE : Texts.wholeNumber(limit);
+        long size = limit.isEmpty() ? Limits.DEFAULT_PAGE : Texts.wholeNumber(limit);
         return Page.newBuilder().setAfter(position).setLimit((int) Math.min(size, Integer.MAX_VALUE));
     }
 

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import dev.tallowpay.domain.Request.OperationCase;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.rpc.Flow;
+import java.util.List;
 import java.util.Locale;
 
 /** The operations of the API, and where each is found. */
@@ -16,8 +17,8 @@ enum Route {
     REFUND("POST", "/v1/refunds", OperationCase.REFUND),
     TOP_UP("POST", "/v1/top-ups", OperationCase.TOP_UP),
     READ_ACCOUNT("GET", "/v1/account", OperationCase.READ_ACCOUNT),
-    LIST_ORDERS("GET", "/v1/orders", OperationCase.LIST_ORDERS),
-    LIST_EVENTS("GET", "/v1/events", OperationCase.LIST_EVENTS),
+    LIST_ORDERS("GET", "/v1/orders", OperationCase.LIST_ORDERS, "after", "limit"),
+    LIST_EVENTS("GET", "/v1/events", OperationCase.LIST_EVENTS, "after", "limit"),
     LOOK_UP_KEY("GET", "/v1/keys/{key}", OperationCase.LOOK_UP_KEY),
     CLOSE_KEY("POST", "/v1/keys/{key}/close", OperationCase.CLOSE_KEY),
     /** Answered by the gateway itself. */
@@ -30,14 +31,20 @@ enum Route {
     final String method;
     final String template;
     final OperationCase operation;
+
+    /** The names that its query may have. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<String> parameters;
+
     final Flow flow;
     final boolean keyed;
     final String label = name().toLowerCase(Locale.ROOT);
 
-    Route(String method, String template, OperationCase operation) {
+    Route(String method, String template, OperationCase operation, String... parameters) {
         this.method = method;
         this.template = template;
         this.operation = operation;
+        this.parameters = List.of(parameters);
         this.flow = Requests.flow(operation);
         this.keyed = Requests.keyed(operation);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -75,27 +76,32 @@ record Target(Route route, List<String> segments, String query) {
         return decode(segments.get(index));
     }
 
-    void allowParameters(List<String> names) throws BadRequest {
+    /** The query's decoded parameters. Each must be one that the route takes, given once, and with an equals sign. */
+    Map<String, String> parameters() throws BadRequest {
+        if (query.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, String> parameters = new HashMap<>();
         for (String pair : query.split("&", -1)) {
-            if (!pair.isEmpty() && !names.contains(pair.split("=", 2)[0])) {
-                throw Problem.INVALID_FIELD.because("the query takes only " + names);
+            if (pair.isEmpty()) {
+                continue;
+            }
+            String[] parts = pair.split("=", 2);
+            String name = decode(parts[0]);
+            if (!route.parameters.contains(name)) {
+                throw Problem.INVALID_FIELD.because(
+                        route.parameters.isEmpty()
+                                ? route.template + " takes no query"
+                                : "the query takes only " + route.parameters);
+            }
+            if (parts.length == 1) {
+                throw Problem.INVALID_FIELD.because(name + " has no value");
+            }
+            if (parameters.put(name, decode(parts[1])) != null) {
+                throw Problem.INVALID_FIELD.because(name + " is given more than once");
             }
         }
-    }
-
-    /** Null if the parameter is absent or empty. */
-    @Nullable
-    String parameter(String name) throws BadRequest {
-        String value = null;
-        for (String pair : query.split("&", -1)) {
-            if (pair.startsWith(name + "=")) {
-                if (value != null) {
-                    throw Problem.INVALID_FIELD.because(name + " is given more than once");
-                }
-                value = decode(pair.substring(name.length() + 1));
-            }
-        }
-        return value == null || value.isEmpty() ? null : value;
+        return parameters;
     }
 
     /** Library decoders replace bad UTF-8, which would make different names one. */

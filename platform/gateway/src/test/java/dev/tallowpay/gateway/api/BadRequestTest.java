@@ -29,6 +29,12 @@ class BadRequestTest {
 
     record Bad(Call call, int status, String code, String cause) {}
 
+    static Stream<Bad> unknownParameters() {
+        return Stream.of(Route.ALL)
+                .map(route -> Call.of(route.method, route.template.replaceAll("[{}]", "") + "?owner=merchant:m1"))
+                .map(call -> field(call.as("shopper:ann"), "takes"));
+    }
+
     static Stream<Bad> cases() throws IOException {
         Call good = Call.checkout("k");
         String expired = new TokenMint(Call.TOKEN_KEY).mint("shopper:ann", Instant.ofEpochSecond(1_000));
@@ -83,6 +89,9 @@ class BadRequestTest {
                 field(Call.of("GET", "/v1/events?after=x").as("shopper:ann"), "cursor"),
                 field(Call.of("GET", "/v1/orders?limit=4294967297").as("shopper:ann"), "limit must be"),
                 field(Call.of("GET", "/v1/events?cursor=5").as("shopper:ann"), "takes only"),
+                field(Call.of("GET", "/v1/events?limit").as("shopper:ann"), "has no value"),
+                field(Call.of("GET", "/v1/events?after=&%61fter=1").as("shopper:ann"), "more than once"),
+                field(Call.of("GET", "/v1/events?after=%ff").as("shopper:ann"), "percent-encoded"),
                 field(
                         Call.of("POST", "/v1/top-ups")
                                 .as("operator:o")
@@ -126,7 +135,7 @@ class BadRequestTest {
     }
 
     @ParameterizedTest
-    @MethodSource("cases")
+    @MethodSource({"cases", "unknownParameters"})
     void namesTheCauseAndGoesNoFurther(Bad bad) throws IOException {
         for (Protocol protocol : Protocol.values()) {
             try (Wire wire = protocol.over(GATEWAY.socket())) {
@@ -138,8 +147,9 @@ class BadRequestTest {
                 assertThat(answer.headers())
                         .containsEntry("content-type", "application/problem+json")
                         .containsKey("x-request-id");
-                assertThat(answer.headers().get("outcome"))
-                        .isEqualTo(bad.call().method().equals("GET") ? null : "refused");
+                boolean read =
+                        bad.call().method().equals("GET") || bad.call().target().startsWith("/v1/quotes");
+                assertThat(answer.headers().get("outcome")).isEqualTo(read ? null : "refused");
                 assertThat(EDGE.waiting()).isZero();
             }
         }

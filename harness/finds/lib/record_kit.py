@@ -179,6 +179,12 @@ class Shop(probe.Cluster):
     def state(self, subject, key):
         return self.settle("GET", "/v1/keys/" + key, subject).body["state"]
 
+    def applied_top_up(self, operator, body, key):
+        """The reply, if the key is applied. It is a 201 only while the shopper's group is up."""
+        reply = self.send("POST", "/v1/top-ups", operator, body, key)
+        looked_up = self.send("GET", "/v1/keys/" + key, operator)
+        return looked_up.body.get("state") == "applied" and reply
+
     def save(self, node):
         subprocess.run(
             ["cp", "-a", self.dir / node["data_dir"], self.root / ("copy-" + node["name"])],

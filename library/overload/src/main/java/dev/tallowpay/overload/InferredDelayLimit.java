@@ -57,7 +57,7 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     public InferredDelayLimit(Duration target, Clock clock) {
         this.clock = clock;
         this.limit = new QueueDelayLimit(target, clock);
-        this.targetNanos = (double) target.toNanos();
+        this.targetNanos = (double) Deadline.nanosOf(target);
         this.windowStart = clock.nanos();
         this.sampledAt = windowStart;
         this.reachedAt = windowStart - SETTLED_NANOS;

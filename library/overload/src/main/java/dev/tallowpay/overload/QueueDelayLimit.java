@@ -61,7 +61,7 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
 
     /** With a target that {@code swamping} may lower. */
     public QueueDelayLimit(Duration target, Clock clock, @Nullable Swamping swamping) {
-        this.usualTargetNanos = (double) target.toNanos();
+        this.usualTargetNanos = (double) Deadline.nanosOf(target);
         this.windowStart = clock.nanos();
         this.swamping = swamping;
         this.clock = clock;

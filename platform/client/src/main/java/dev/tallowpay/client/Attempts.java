@@ -1,6 +1,7 @@
 package dev.tallowpay.client;
 
 import dev.tallowpay.client.Messages.Problem;
+import dev.tallowpay.overload.Deadline;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
@@ -33,8 +34,8 @@ final class Attempts<T> {
                 gateways.size(),
                 start.gateway(),
                 startedAt,
-                gateways.settings.budget().toNanos(),
-                gateways.settings.patience().toNanos());
+                Deadline.nanosOf(gateways.settings.budget()),
+                Deadline.nanosOf(gateways.settings.patience()));
         if (start.repeat()) {
             intention.repeats();
         }

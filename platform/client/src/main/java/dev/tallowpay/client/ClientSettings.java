@@ -24,6 +24,8 @@ public record ClientSettings(
         Duration budget,
         Duration patience,
         @Nullable SSLContext tls) {
+    private static final Duration SHORTEST = Duration.ofMillis(1);
+
     public ClientSettings {
         gateways = List.copyOf(gateways);
         if (gateways.isEmpty()) {
@@ -34,7 +36,7 @@ public record ClientSettings(
                 throw new IllegalArgumentException("not an http or https URL: " + gateway);
             }
         }
-        if (budget.toMillis() < 1 || patience.toMillis() < 1) {
+        if (budget.compareTo(SHORTEST) < 0 || patience.compareTo(SHORTEST) < 0) {
             throw new IllegalArgumentException("budget and patience must be at least 1 ms");
         }
     }

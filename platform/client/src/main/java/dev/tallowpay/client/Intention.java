@@ -1,5 +1,6 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -81,7 +82,7 @@ public final class Intention {
         this.gateway = home;
         this.budgetNanos = budgetNanos;
         this.dueAt = now;
-        this.giveUpAt = now + patienceNanos;
+        this.giveUpAt = now + Math.min(patienceNanos, Deadline.LONGEST_NANOS);
     }
 
     public int gateway() {

@@ -15,6 +15,7 @@ import java.net.ProxySelector;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +57,23 @@ class TallowpayClientTest {
 
     private static TallowpayClient impatient(ScriptedGateway gateway) {
         return client(Duration.ofMinutes(1), gateway.url());
+    }
+
+    @Test
+    void anEndlessBudgetAndPatienceAreNoLimit() throws Exception {
+        String booked = answer(503, STALLED, "Outcome: refused", "Retry-After-Ms: 1", "Retry-Ticket: t");
+        for (Duration endless : List.of(
+                Duration.ofNanos(Long.MAX_VALUE),
+                Duration.ofMillis(Long.MAX_VALUE),
+                ChronoUnit.FOREVER.getDuration())) {
+            try (ScriptedGateway gateway = new ScriptedGateway(booked, PAID)) {
+                var client = new TallowpayClient(ClientSettings.of(List.of(gateway.url()), () -> "token")
+                        .withBudget(endless)
+                        .withPatience(endless));
+
+                assertThat(client.checkout(BASKET, 2598).send().orElseThrow()).isEqualTo(RECEIPT);
+            }
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tallowpay.adapters.http;
 
+import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Route;
@@ -181,7 +182,8 @@ final class Exchange implements AutoCloseable {
     /** Until the earlier of the request's own timeout and the errand's deadline; null if there is neither. */
     @Nullable
     Duration timeLeft() {
-        Optional<Duration> own = original.timeout().map(timeout -> timeout.minusNanos(System.nanoTime() - startedAt));
+        Optional<Duration> own = original.timeout()
+                .map(timeout -> Duration.ofNanos(Deadline.nanosOf(timeout) - (System.nanoTime() - startedAt)));
         return Stream.concat(own.stream(), Stream.ofNullable(errand).flatMap(on -> on.timeLeft().stream()))
                 .min(Duration::compareTo)
                 .map(left -> left.isNegative() ? Duration.ZERO : left)

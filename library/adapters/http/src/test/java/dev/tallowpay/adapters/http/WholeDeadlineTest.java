@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
@@ -51,6 +52,19 @@ class WholeDeadlineTest {
                     .run(() -> assertThat(UnansweredException.troubleBehind(catchThrowable(call)))
                             .isEqualTo(Trouble.EXPIRED));
             assertThat(Thread.interrupted()).isFalse();
+        }
+    }
+
+    @Test
+    void anEndlessTimeoutIsNoLimit() throws Exception {
+        try (Peer peer = new Peer(exchange -> exchange.sendResponseHeaders(204, -1))) {
+            HttpRequest request = HttpRequest.newBuilder(peer.get().uri())
+                    .timeout(ChronoUnit.FOREVER.getDuration())
+                    .build();
+
+            assertThat(http.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(204);
+            assertThat(http.sendAsync(request, BodyHandlers.ofString()).get().statusCode())
+                    .isEqualTo(204);
         }
     }
 

@@ -10,6 +10,7 @@ import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.node.map.MapFollower;
 import dev.tallowpay.pricing.PricingRole;
+import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Peer;
 import dev.tallowpay.rpc.Role;

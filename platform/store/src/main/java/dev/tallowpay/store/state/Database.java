@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -68,16 +67,27 @@ final class Database implements AutoCloseable {
         return stoppedBy != null;
     }
 
-    /** No other thread may be using the database. After a failure it can still be read. */
-    void reopen() throws IOException {
+    /**
+     * No other thread may be using the database. After a failure it can still be read.
+     *
+     * @param flushedIndex the last entry that is known to have been added. One whose adding failed may be there too
+     */
+    void reopen(long flushedIndex) throws IOException {
         rocks.merger().close();
-        replaceRocks(RocksDB::openReadOnly);
-        replaceRocks(RocksDB::open);
+        // For reading first, because opening for writing deletes the tables that a damaged listing has forgotten.
+        replaceRocks(RocksDB::openReadOnly, flushedIndex);
+        replaceRocks(RocksDB::open, flushedIndex);
         stoppedBy = null;
     }
 
-    private void replaceRocks(Rocks.Mode mode) throws IOException {
+    private void replaceRocks(Rocks.Mode mode, long flushedIndex) throws IOException {
         Rocks next = Rocks.open(folder, memory, mode);
+        try {
+            StoredPosition.requireAtLeast(flushedIndex, next.db(), folder);
+        } catch (IOException e) {
+            next.close();
+            throw e;
+        }
         rocks.close();
         rocks = next;
     }
@@ -211,9 +221,8 @@ final class Database implements AutoCloseable {
     }
 
     private void writeSorted(WriteBuffer writes, Path file) throws RocksDBException {
-        try (EnvOptions environment = new EnvOptions();
-                SstFileWriter writer =
-                        new SstFileWriter(environment, rocks.tuning().options())) {
+        try (SstFileWriter writer =
+                new SstFileWriter(rocks.tuning().flushes(), rocks.tuning().options())) {
             writer.open(file.toString());
             for (int bucket = 0; bucket < StorageKeys.BUCKETS; bucket++) {
                 for (Map.Entry<byte[], Write> write : writes.sorted(bucket).entrySet()) {

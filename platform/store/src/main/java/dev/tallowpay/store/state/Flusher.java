@@ -224,7 +224,7 @@ final class Flusher implements AutoCloseable {
         }
         endOtherReaders.run();
         try {
-            database.reopen();
+            database.reopen(durableIndex);
         } catch (IOException e) {
             if (StateFiles.isDamage(e)) {
                 throw new StorageException("cannot flush", e);

@@ -1,5 +1,7 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.rpc.BackgroundThreads;
+import dev.tallowpay.rpc.Tier;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +43,7 @@ final class Merger implements AutoCloseable {
     private final Path folder;
 
     private long flushedAtNanos = System.nanoTime();
-    private volatile double flushedBytesPerSecond;
+    private double flushedBytesPerSecond;
 
     Merger(RocksDB db, Tuning tuning, Path folder) {
         this.db = db;
@@ -55,13 +57,8 @@ final class Merger implements AutoCloseable {
         double mean = flushedBytesPerSecond;
         flushedBytesPerSecond = mean + (bytes * 1e9 / (now - flushedAtNanos) - mean) / FLUSHES_AVERAGED;
         flushedAtNanos = now;
+        tuning.paceMerges(Math.max(SLOWEST_BYTES_PER_SECOND, (long) (PACE * flushedBytesPerSecond)));
         startDue();
-        setPace();
-    }
-
-    private synchronized void setPace() {
-        long each = Math.max(SLOWEST_BYTES_PER_SECOND, (long) (PACE * flushedBytesPerSecond));
-        tuning.paceMerges(each, Math.max(1, underWay.size()));
     }
 
     private void startDue() {
@@ -88,6 +85,8 @@ final class Merger implements AutoCloseable {
     }
 
     private void merge(List<SortedRun> runs, int level) {
+        BackgroundThreads.confineCaller(Tier.STORE);
+        tuning.mergePace().include();
         List<String> files = runs.stream().flatMap(run -> run.files().stream()).toList();
         try (CompactionOptions options = new CompactionOptions().setOutputFileSizeLimit(FILE_BYTES)) {
             db.compactFiles(options, files, level, 0, null);
@@ -97,7 +96,6 @@ final class Merger implements AutoCloseable {
             }
         } finally {
             underWay.remove(runs);
-            setPace();
         }
     }
 
@@ -106,6 +104,7 @@ final class Merger implements AutoCloseable {
     public void close() {
         threads.shutdown();
         db.cancelAllBackgroundWork(false);
+        tuning.mergePace().end();
         threads.close();
     }
 }

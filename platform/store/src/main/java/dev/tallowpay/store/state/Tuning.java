@@ -1,16 +1,17 @@
 package dev.tallowpay.store.state;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
@@ -19,7 +20,8 @@ final class Tuning implements AutoCloseable {
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
 
-    private static final long PACE_STEP_MICROS = 20_000;
+    /** Dirty pages that pile up would delay the log's own syncs. */
+    private static final long BYTES_PER_SYNC = MIB;
 
     /** No tier of merges drops more than is flushed, and a store seldom has more tiers than this at work. */
     private static final int DELETION_PACE = 4;
@@ -30,7 +32,8 @@ final class Tuning implements AutoCloseable {
     private final Cache cache;
     private final SstFileManager deletions;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
-    private final RateLimiter mergePace = new RateLimiter(Merger.SLOWEST_BYTES_PER_SECOND, PACE_STEP_MICROS);
+    private final EnvOptions flushes = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
+    private final MergePace mergePace = new MergePace(Merger.SLOWEST_BYTES_PER_SECOND);
     private final Options options;
 
     Tuning(MemoryBudget memory) {
@@ -41,7 +44,7 @@ final class Tuning implements AutoCloseable {
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setNumLevels(SortedRun.LEVELS)
                 .setDisableAutoCompactions(true)
-                .setRateLimiter(mergePace)
+                .setListeners(List.of(mergePace))
                 .setSstFileManager(deletions)
                 // A merge works until it has filled this, and then waits its turn.
                 .setWritableFileMaxBufferSize(256 * KIB)
@@ -49,8 +52,7 @@ final class Tuning implements AutoCloseable {
                 .setTableFormatConfig(tables())
                 .setMaxFileOpeningThreads(1)
                 .setAvoidUnnecessaryBlockingIO(true)
-                // Dirty pages that pile up would delay the log's own syncs.
-                .setBytesPerSync(MIB)
+                .setBytesPerSync(BYTES_PER_SYNC)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -62,8 +64,17 @@ final class Tuning implements AutoCloseable {
         return options;
     }
 
-    void paceMerges(long bytesPerSecondOfEach, int merges) {
-        mergePace.setBytesPerSecond(bytesPerSecondOfEach * merges);
+    /** A table writer takes its way of writing from here, and not from {@link #options}. */
+    EnvOptions flushes() {
+        return flushes;
+    }
+
+    MergePace mergePace() {
+        return mergePace;
+    }
+
+    void paceMerges(long bytesPerSecondOfEach) {
+        mergePace.set(bytesPerSecondOfEach);
         deletions.setDeleteRateBytesPerSecond(DELETION_PACE * bytesPerSecondOfEach);
     }
 
@@ -100,6 +111,7 @@ final class Tuning implements AutoCloseable {
     @Override
     public void close() {
         options.close();
+        flushes.close();
         deletions.close();
         mergePace.close();
         filter.close();

@@ -1,10 +1,9 @@
-package dev.tallowpay.node;
+package dev.tallowpay.rpc;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
@@ -21,19 +20,22 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Confines the threads whose work can wait (the optimising compiler, RocksDB's compactions, a follower's catch-up) to a
+ * Confines the threads whose work can wait (the optimising compiler, a store's merges, a follower's catch-up) to a
  * quarter of the CPUs that this process may use. Each tier has its own quarter, so its nodes together take no more,
  * while a whole cluster that starts can use them all.
  *
  * <p>Each such thread can keep a core busy for seconds, and a tier's nodes all need them at the same moment. A low
  * priority is not enough: once every core is busy, with whatever, Linux stops looking for the best one to wake a loop on.
  */
-final class BackgroundThreads {
+public final class BackgroundThreads {
     /** How the kernel's names for them begin. */
     private static final List<String> ALWAYS = List.of("C2 Compiler", "rocksdb:");
 
     /** The second is started by the first, and so inherits its CPUs. The third reads ahead for the first. */
     private static final List<String> APPLYING = List.of("apply", "flush", "cache-loader");
+
+    /** To the kernel, the thread that asks. */
+    private static final int CALLER = 0;
 
     /** Room for 8,192 CPUs, the most that Linux can be built for. */
     private static final int MASK_WORDS = 128;
@@ -41,12 +43,21 @@ final class BackgroundThreads {
     private BackgroundThreads() {}
 
     /** Call once the threads exist. */
-    static void confine(Tier tier) {
+    public static void confine(Tier tier) {
         assign(ALWAYS, cpus -> shareOf(tier, cpus));
     }
 
-    /** An {@link dev.tallowpay.store.ApplyPriority}. */
-    static void setApplying(boolean background) {
+    /** For a thread that begins later, and would otherwise have the CPUs of the one that started it. */
+    public static void confineCaller(Tier tier) {
+        try {
+            setCpus(List.of(CALLER), cpus -> shareOf(tier, cpus));
+        } catch (IOException e) {
+            warn(Thread.currentThread().getName(), e);
+        }
+    }
+
+    /** Confines the threads that apply a store's log, or gives them every CPU back. */
+    public static void setApplying(boolean background) {
         assign(APPLYING, cpus -> background ? shareOf(Tier.STORE, cpus) : cpus);
     }
 
@@ -58,9 +69,13 @@ final class BackgroundThreads {
                 setCpus(threads, choice);
             }
         } catch (IOException e) {
-            System.getLogger(BackgroundThreads.class.getName())
-                    .log(Level.WARNING, "cannot choose CPUs for " + names, e);
+            warn(names.toString(), e);
         }
+    }
+
+    private static void warn(String threads, IOException failure) {
+        System.getLogger(BackgroundThreads.class.getName())
+                .log(Level.WARNING, "cannot choose CPUs for " + threads, failure);
     }
 
     /** Rounded outwards, so that no tier is left without a CPU. */

@@ -1,8 +1,7 @@
-package dev.tallowpay.node;
+package dev.tallowpay.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

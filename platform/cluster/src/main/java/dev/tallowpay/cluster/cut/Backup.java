@@ -161,7 +161,23 @@ public final class Backup {
             }
             items.add(new Contents.Item(file.getName(), file.getBytes(), blob));
         }
-        return new Contents.Shard(source, cut.pin(shard).getIndex(), items);
+        long index = cut.pin(shard).getIndex();
+        try (Aliases checkpoint = blobs.asCheckpoint(items)) {
+            blameSource(shard, () -> StateFiles.verifyPosition(checkpoint.folder(), index));
+        }
+        return new Contents.Shard(source, index, items);
+    }
+
+    private interface Check {
+        void run() throws IOException;
+    }
+
+    private void blameSource(int shard, Check check) throws NodeFailure {
+        try {
+            check.run();
+        } catch (IOException damaged) {
+            throw new NodeFailure(cut.source(shard), damaged);
+        }
     }
 
     private static Set<String> origins(Cut cut) {
@@ -178,17 +194,15 @@ public final class Backup {
     }
 
     private String fetch(int shard, PinnedFile file, String origin) throws IOException {
-        Path draft = blobs.draft(origin, file.getName());
+        Path draft = blobs.draft(origin);
         try (ConsoleClient console = cut.connect(shard);
                 FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset < file.getBytes(); ) {
                 offset += out.write(read(console, shard, file.getName(), offset));
             }
         }
-        try {
-            StateFiles.verify(draft);
-        } catch (IOException damaged) {
-            throw new NodeFailure(cut.source(shard), damaged);
+        try (Aliases alias = Aliases.of(Map.of(file.getName(), draft))) {
+            blameSource(shard, () -> StateFiles.verify(alias.path(file.getName())));
         }
         fetchedBytes.addAndGet(file.getBytes());
         return blobs.finish(draft, origin);

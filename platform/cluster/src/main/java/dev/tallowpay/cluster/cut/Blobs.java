@@ -32,9 +32,9 @@ record Blobs(Path dir) {
         return matches(dir.resolve(blob), blob);
     }
 
-    /** An empty file to write a blob into. It ends like the original, which says how to verify it. */
-    Path draft(String origin, String name) throws IOException {
-        Path draft = dir.resolve(DRAFT + origin + "-" + Path.of(name).getFileName());
+    /** An empty file to write a blob into. */
+    Path draft(String origin) throws IOException {
+        Path draft = dir.resolve(DRAFT + origin);
         Files.deleteIfExists(draft);
         Privacy.close(Files.createFile(draft));
         return draft;
@@ -46,6 +46,12 @@ record Blobs(Path dir) {
         Folders.sync(draft);
         Files.move(draft, dir.resolve(blob), StandardCopyOption.ATOMIC_MOVE);
         return blob;
+    }
+
+    /** The blobs of one shard under their original names, for as long as it takes to open them. */
+    Aliases asCheckpoint(List<Contents.Item> items) throws IOException {
+        return Aliases.of(
+                items.stream().collect(Collectors.toMap(Contents.Item::name, item -> dir.resolve(item.blob()))));
     }
 
     /** Checks the copy, not the blob, so that it covers the copying too. */

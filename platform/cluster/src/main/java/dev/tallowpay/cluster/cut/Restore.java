@@ -5,6 +5,7 @@ import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.rpc.Roster;
+import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -41,6 +42,7 @@ public final class Restore {
                     for (Contents.Item item : shard.files()) {
                         backup.blobs().extract(item, checkpoint);
                     }
+                    verifyPosition(backup, shard, store.group());
                     Folders.sync(checkpoint);
                     seeding.seed(store, checkpoint, shard.index());
                     return store;
@@ -68,8 +70,21 @@ public final class Restore {
                         throw new IOException("the backup is damaged: " + item.blob() + " does not match its checksum");
                     }
                 }
+                verifyPosition(backup, contents.shards().get(shard), shard);
             }
             return shard;
         });
+    }
+
+    /** Checksums show only that the files are as they were fetched, and earlier releases checked no more than that. */
+    private static void verifyPosition(BackupFolder backup, Contents.Shard shard, int group) throws IOException {
+        try (Aliases checkpoint = backup.blobs().asCheckpoint(shard.files())) {
+            try {
+                StateFiles.verifyPosition(checkpoint.folder(), shard.index());
+            } catch (IOException e) {
+                throw new IOException(
+                        "the backup is damaged in store group %s: %s".formatted(group, e.getMessage()), e);
+            }
+        }
     }
 }

@@ -16,9 +16,9 @@ class BackupFolderTest {
     void whatAKilledBackupLeftIsFreedUnlessTheNextNeedsItOrTheListIsDamaged(@TempDir Path dir) throws IOException {
         try (BackupFolder folder = BackupFolder.forWriting(dir, "c")) {
             Blobs blobs = folder.blobs();
-            String needed = blobs.finish(blobs.draft("aa", "1.sst"), "aa");
-            blobs.finish(blobs.draft("bb", "2.sst"), "bb");
-            blobs.draft("cc", "3.sst");
+            String needed = blobs.finish(blobs.draft("aa"), "aa");
+            blobs.finish(blobs.draft("bb"), "bb");
+            blobs.draft("cc");
 
             Files.writeString(dir.resolve("backup.json"), "{");
             folder.freeUnfinished(Set.of());

@@ -6,6 +6,7 @@ import dev.tallowpay.store.api.cut.Pinned;
 import dev.tallowpay.store.api.cut.PinnedFile;
 import dev.tallowpay.store.api.cut.Sums;
 import dev.tallowpay.store.state.SavedState;
+import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -21,10 +22,10 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** One shard's part of a cut: a checkpoint, and the questions that it answers. All of them wait for the disk. */
-record Pin(Path folder, int shard, int shards, int foundingShards) {
+record Pin(Path folder, long index, int shard, int shards, int foundingShards) {
     private static final int CHUNK_BYTES = 1 << 20;
 
-    Pinned describe(long index) throws IOException {
+    Pinned describe() throws IOException {
         Pinned.Builder pinned = Pinned.newBuilder().setIndex(index);
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.sorted().toList()) {
@@ -92,6 +93,7 @@ record Pin(Path folder, int shard, int shards, int foundingShards) {
     }
 
     private SavedState open() throws IOException {
+        StateFiles.verifyPosition(folder, index);
         return SavedState.open(folder, shard, foundingShards);
     }
 

@@ -64,17 +64,20 @@ final class Pins {
             LockSupport.parkNanos(POLL.toNanos());
         }
         drop(cut);
-        Pin pin = new Pin(
-                folder.resolve("cut-" + Long.parseUnsignedLong(cut)),
-                shard,
-                roster.get().shards(),
-                roster.get().slots().foundingShards());
-        Leased leased = new Leased(pin);
+        Path checkpoint = folder.resolve("cut-" + Long.parseUnsignedLong(cut));
         try {
-            return pin.describe(source.checkpoint(pin.folder()));
-        } finally {
-            leased.usedAt = System.nanoTime();
-            byCut.put(cut, leased);
+            Pin pin = new Pin(
+                    checkpoint,
+                    source.checkpoint(checkpoint),
+                    shard,
+                    roster.get().shards(),
+                    roster.get().slots().foundingShards());
+            Pinned pinned = pin.describe();
+            byCut.put(cut, new Leased(pin));
+            return pinned;
+        } catch (IOException | RuntimeException e) {
+            delete(checkpoint);
+            throw e;
         }
     }
 
@@ -111,8 +114,12 @@ final class Pins {
         if (sums != null) {
             sums.cancel(true);
         }
+        delete(leased.pin.folder());
+    }
+
+    private static void delete(Path checkpoint) {
         try {
-            Folders.delete(leased.pin.folder());
+            Folders.delete(checkpoint);
         } catch (IOException e) {
             System.getLogger(Pins.class.getName()).log(Level.WARNING, "cannot delete a cut's checkpoint", e);
         }

@@ -349,7 +349,7 @@ final class Applier implements CheckpointSource {
     /** A checkpoint for a peer, which checks every file and may be able to mend it. */
     long snapshot(Path folder) throws IOException {
         long index = await(() -> whole().checkpoint(folder));
-        verifyOwn(StateFiles::verifyListing, folder);
+        verifyOwn(checkpoint -> StateFiles.verifyPosition(checkpoint, index), folder);
         custody.stamp(folder);
         return index;
     }

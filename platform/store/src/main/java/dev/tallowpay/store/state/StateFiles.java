@@ -11,10 +11,12 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 
-/** What can be said of a state's files without opening the state. Any thread may ask. */
+/**
+ * What can be said of a state's files without opening the state. Any thread may ask. RocksDB's Java binding garbles the
+ * characters of a path that lie beyond U+FFFF, so give no path that a user has chosen.
+ */
 public final class StateFiles {
     /** With a limit, opening a database reads only a few of its table files. */
     private static final int OPEN_FILES = 32;
@@ -22,7 +24,7 @@ public final class StateFiles {
     /** How RocksDB's errors begin when the disk does not give the bytes of a file that is open. */
     private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file sequentially)");
 
-    /** Neither Java nor RocksDB gives the number of the system's error, only its text. */
+    /** Neither Java nor RocksDB gives the number of the system's error, only its text. The launcher's locale keeps that in English. */
     private static final Pattern DISK_FAULT =
             Pattern.compile("No space left on device|Disk quota exceeded|Input/output error|Read-only file system");
 
@@ -57,7 +59,7 @@ public final class StateFiles {
         } else if (name.endsWith(Run.SUFFIX)) {
             Run.verify(file);
         } else if (name.endsWith(".sst")) {
-            verifyTable(file);
+            TableCheck.verify(file);
         }
     }
 
@@ -74,25 +76,19 @@ public final class StateFiles {
         }
     }
 
-    private static void verifyTable(Path file) throws IOException {
-        RocksDB.loadLibrary();
-        try (Options options = new Options();
-                SstFileReader reader = new SstFileReader(options)) {
-            reader.open(file.toString());
-            reader.verifyChecksum();
-        } catch (RocksDBException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-    }
-
-    /** Checks a checkpoint's list of its files, which a running database never reads again. */
-    public static void verifyListing(Path checkpoint) throws IOException {
+    /**
+     * Checks that a checkpoint opens, and holds the log through exactly this entry. That covers its list of its files,
+     * which a running database never reads again.
+     */
+    public static void verifyPosition(Path checkpoint, long index) throws IOException {
         RocksDB.loadLibrary();
         try (Options options = new Options()) {
             options.setCompactionStyle(CompactionStyle.UNIVERSAL)
                     .setNumLevels(SortedRun.LEVELS)
                     .setMaxOpenFiles(OPEN_FILES);
-            RocksDB.openReadOnly(options, checkpoint.toString()).close();
+            try (RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString())) {
+                StoredPosition.requireExactly(index, db, checkpoint);
+            }
         } catch (RocksDBException e) {
             throw new IOException(e.getMessage(), e);
         }

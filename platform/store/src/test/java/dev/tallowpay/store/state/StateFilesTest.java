@@ -4,8 +4,10 @@ import static dev.tallowpay.store.state.Build.once;
 import static dev.tallowpay.store.state.Build.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,30 @@ class StateFilesTest {
                         .matches(StateFiles::isDamage);
             }
             assertThat(state).isDirectoryContaining("glob:**.sst");
+        }
+    }
+
+    @Test
+    void aFlippedBitIsFoundAnywhereInATable() throws IOException {
+        try (Database database = Database.open(root, Replica.ROOMY)) {
+            WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
+            for (int n = 0; n < 40; n++) {
+                writes.put(StorageKeys.onceKey(StorageKeys.owner("o" + n), "k"), new byte[1]);
+            }
+            database.add(writes);
+        }
+        Path table = Mishaps.largest(root, ".sst");
+        byte[] sound = Files.readAllBytes(table);
+        StateFiles.verify(table);
+
+        for (int at = 0; at < sound.length; at++) {
+            byte[] damaged = sound.clone();
+            damaged[at] ^= 4;
+            Files.write(table, damaged);
+            assertThat(catchThrowable(() -> StateFiles.verify(table)))
+                    .as("byte %s of %s", at, sound.length)
+                    .isNotNull()
+                    .matches(StateFiles::isDamage);
         }
     }
 

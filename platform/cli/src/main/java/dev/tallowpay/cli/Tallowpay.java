@@ -3,6 +3,7 @@ package dev.tallowpay.cli;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.InputException;
 import java.io.IOException;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -49,6 +50,7 @@ public final class Tallowpay {
 
     static CommandLine commandLine() {
         CommandLine commandLine = new CommandLine(new Tallowpay())
+                .registerConverter(Path.class, new LocalPath())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(Tallowpay::explain);

@@ -1,8 +1,10 @@
 package dev.tallowpay.store;
 
+import dev.tallowpay.files.FolderLock;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.log.CorruptLogException;
 import dev.tallowpay.raft.log.FileLog;
+import dev.tallowpay.raft.log.LocalizedSegments;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.store.folder.DamagedFolderException;
@@ -35,17 +37,41 @@ public final class StoreRole {
         return PendingStart.of(node.loop(), () -> start(node, folder, settings));
     }
 
+    /** A replica keeps the lock until its process ends. */
     private static Role start(Node node, DataFolder folder, StoreSettings settings) throws IOException {
+        Folders.create(folder.dir());
         try {
-            folder.takeBack();
-            return open(node, folder, settings);
+            FolderLock lock = lock(folder);
+            try {
+                return openOrRebuild(node, folder, settings);
+            } catch (IOException e) {
+                lock.close();
+                throw e;
+            }
         } catch (IOException e) {
             if (e instanceof ForeignFolderException || e.getCause() instanceof OtherShardException) {
                 return Bystander.start(node, folder.seat(), String.valueOf(e.getMessage()));
             }
-            if (!(e instanceof CorruptLogException || e instanceof DamagedFolderException)) {
-                throw e;
-            }
+            throw e;
+        }
+    }
+
+    /** RocksDB's own lock is not held while the state is damaged, or its disk is full. */
+    private static FolderLock lock(DataFolder folder) throws IOException {
+        try {
+            return FolderLock.take(folder.dir());
+        } catch (IOException e) {
+            // That it is another's says more than that it is in use.
+            folder.check();
+            throw e;
+        }
+    }
+
+    private static Role openOrRebuild(Node node, DataFolder folder, StoreSettings settings) throws IOException {
+        try {
+            folder.takeBack();
+            return open(node, folder, settings);
+        } catch (CorruptLogException | DamagedFolderException e) {
             LOG.log(
                     Level.ERROR,
                     "Rebuilding from the peers, and keeping the old data in {0} until then: {1}",
@@ -57,14 +83,13 @@ public final class StoreRole {
     }
 
     private static Role open(Node node, DataFolder folder, StoreSettings settings) throws IOException {
-        Folders.create(folder.dir());
         folder.check();
-        // Before the log, because RocksDB's lock is what keeps a second process out of the folder.
         DeferredRegistry metrics = new DeferredRegistry();
         StateMachine state = RocksStateMachine.unopened(
                 folder.state(), folder.seat().shard(), node.roster().slots().foundingShards(), metrics);
         openUnlessDamaged(state);
         try {
+            LocalizedSegments.adopt(folder.log());
             Role replica = Replica.start(node, folder, settings, state, FileLog.SEGMENT_BYTES);
             metrics.moveTo(node.metrics());
             return replica;

@@ -78,7 +78,7 @@ final class Recovery {
     }
 
     /** The records of the frame that starts here, unless one is bad. */
-    private static Optional<List<LogFormat.Stored>> records(ByteBuffer file, int start) {
+    static Optional<List<LogFormat.Stored>> records(ByteBuffer file, int start) {
         List<LogFormat.Stored> records = new ArrayList<>();
         int end = LogFormat.frameEnd(file, start);
         for (int at = start + LogFormat.FRAME_HEADER_BYTES;

@@ -66,3 +66,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, group: "1"}
             exp_annotations: {summary: "The replicas of store group 1 differ, and no majority says which is right."}
+
+  - name: a certificate is reported 14 days before it expires
+    interval: 1m
+    input_series:
+      - {series: 'tallowpay_certificate_expiry_timestamp_seconds{certificate="gateway", instance="gateway-0"}', values: 1200000x2}
+      - {series: 'tallowpay_certificate_expiry_timestamp_seconds{certificate="link", instance="gateway-0"}', values: 1300000x2}
+    alert_rule_test:
+      - alertname: CertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: ticket, certificate: gateway}
+            exp_annotations: {summary: "The gateway certificate expires within 14 days, or has expired."}

@@ -111,3 +111,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot keep its copy of the catalog current."
+      - alert: CertificateExpiring
+        expr: min by (certificate) (tallowpay_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate expires within 14 days, or has expired."

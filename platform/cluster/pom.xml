@@ -31,11 +31,6 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
-    <dependency>
       <groupId>dev.tallowpay</groupId>
       <artifactId>tallowpay-files</artifactId>
       <version>${project.version}</version>

@@ -1,12 +1,14 @@
 package dev.tallowpay.node;
 
 import dev.tallowpay.node.map.MapFollower;
+import dev.tallowpay.node.tls.CertificateWatch;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +23,13 @@ final class Health {
     private final Role role;
     private final MapFollower map;
     private final Membership membership;
+    private final CertificateWatch certificates;
     private final Shedding shedding;
     private final String folder = FolderMark.of(Path.of("."));
     private boolean draining;
 
-    Health(Node node, Role role, MapFollower map, Membership membership) {
+    Health(Node node, Role role, MapFollower map, Membership membership, CertificateWatch certificates) {
+        this.certificates = certificates;
         this.membership = membership;
         this.map = map;
         this.node = node;
@@ -33,6 +37,9 @@ final class Health {
         this.shedding =
                 new Shedding(node.self().tier(), node.metrics(), node.loop().nanos());
         node.loop().every(Shedding.PERIOD, () -> shedding.mark(node.loop().nanos()));
+        certificates.register(node.metrics());
+        certificates.logNews();
+        node.loop().every(Duration.ofMinutes(1), certificates::logNews);
         ProcessMetrics.register(node.metrics());
         GaugeWithCallback.builder()
                 .name("tallowpay_node_ready")
@@ -66,6 +73,7 @@ final class Health {
         if (membership.awaitsConfirmation()) {
             facts.put("refusing", "until two replicas of a store group confirm the token key");
         }
+        facts.putAll(certificates.facts());
         new TreeMap<>(role.status()).forEach(facts::putIfAbsent);
         facts.put("map", map.versionInUse());
         if (node.self().tier() == Tier.GATEWAY) {

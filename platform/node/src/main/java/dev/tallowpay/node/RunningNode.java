@@ -9,6 +9,7 @@ import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.node.map.MapFollower;
+import dev.tallowpay.node.tls.CertificateWatch;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Node;
@@ -27,6 +28,7 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +63,7 @@ final class RunningNode {
         Peer self = map.self();
         Membership membership = new Membership(config, self, roster);
         NodeConfig.Tls tls = config.tls();
+        CertificateWatch certificates = new CertificateWatch(tls, config.tier(), InstantSource.system());
         SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
         Function<Node, Role> tier = tierCode(config, membership, self, publicTls, assembly);
 
@@ -106,7 +109,8 @@ final class RunningNode {
 
         Role role = CompletableFuture.supplyAsync(() -> tier.apply(assembly.decorate(rpc)), rpc.loop())
                 .join();
-        Health health = CompletableFuture.supplyAsync(() -> new Health(rpc, role, map, membership), rpc.loop())
+        Health health = CompletableFuture.supplyAsync(
+                        () -> new Health(rpc, role, map, membership, certificates), rpc.loop())
                 .join();
         rpc.onCommand(words -> switch (words.getFirst()) {
             case "status" -> CompletableFuture.completedFuture(JsonLine.of(health.status()));

@@ -44,7 +44,9 @@ class MonitoringTest {
                         + Files.readString(OPS.resolve("dashboard.json"))
                         + Files.readString(MANUAL));
         StringBuilder served = new StringBuilder();
-        try (TestCluster running = TestCluster.up(dir.resolve("d"), "tiny")) {
+        Path topology = Files.writeString(
+                dir.resolve("t.yaml"), "{opening_credit: 100, gateway: 1, pricing: 1, ledger: 1, store: 3, tls: true}");
+        try (TestCluster running = TestCluster.up(dir.resolve("d"), topology.toString())) {
             Cluster cluster = running.control();
             running.write("merchant:m", "PUT /v1/products/a", "price", "{\"price\": 1}");
             for (int i = 0; i < 100; i++) {

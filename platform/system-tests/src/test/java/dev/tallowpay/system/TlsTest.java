@@ -1,12 +1,15 @@
 package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,7 +56,7 @@ class TlsTest {
     }
 
     @Test
-    void aUsersOwnCertificateIsServed() throws IOException {
+    void aUsersOwnCertificateIsServedButOnlyWithItsKey() throws IOException {
         Shell.require("curl");
         Shell.require("openssl");
         selfSigned("own");
@@ -69,6 +72,12 @@ class TlsTest {
                                     name + ":127.0.0.2")
                             .ok())
                     .startsWith("{\"balance\":0}");
+
+            Cluster control = running.control();
+            control.stop(control.slots(Tier.GATEWAY));
+            selfSigned("renewed");
+            Files.copy(dir.resolve("renewed.pem"), dir.resolve("own.pem"), StandardCopyOption.REPLACE_EXISTING);
+            assertThatThrownBy(control::up).hasMessageContaining("own.key is not the key of the certificate");
         }
     }
 

@@ -1,0 +1,104 @@
+package dev.tallowpay.node.tls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.node.NodeConfig;
+import dev.tallowpay.rpc.Tier;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.CertificateBuilder.Algorithm;
+import io.netty.pkitesting.X509Bundle;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateWatchTest {
+    private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
+
+    @TempDir
+    Path dir;
+
+    private Instant now = day(1);
+
+    @ParameterizedTest
+    @CsvSource({"rsa2048,rsa2048", "ecp256,ecp256", "ecp384,rsa2048", "rsa2048,ecp256", "ed25519,ed25519"})
+    void aGatewayStartsOnlyWithItsCertificatesKey(Algorithm renewedKind, Algorithm oldKind) throws Exception {
+        KeyFiles link = issue("link", Algorithm.ecp256, 3_650);
+        KeyFiles renewed = issue("renewed", renewedKind, 90);
+        KeyFiles mixed =
+                new KeyFiles(renewed.certificate(), issue("old", oldKind, 90).key());
+
+        assertThat(watch(Tier.GATEWAY, link, renewed).facts()).isEmpty();
+        assertThatIOException()
+                .isThrownBy(() -> watch(Tier.GATEWAY, link, mixed))
+                .withMessageContainingAll("renewed.pem", "old.key");
+        assertThatCode(() -> watch(Tier.STORE, link, mixed)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void noNodeStartsWithACertificateThatIsOutOfDate() throws Exception {
+        KeyFiles lasting = issue("lasting", Algorithm.ecp256, 3_650);
+        KeyFiles brief = issue("brief", Algorithm.ecp256, 90);
+
+        now = day(91);
+        assertThatIOException()
+                .isThrownBy(() -> watch(Tier.GATEWAY, lasting, brief))
+                .withMessageContaining("brief.pem expired");
+        assertThatIOException()
+                .isThrownBy(() -> watch(Tier.STORE, brief, lasting))
+                .withMessageContaining("brief.pem expired");
+        now = day(-1);
+        assertThatIOException()
+                .isThrownBy(() -> watch(Tier.STORE, lasting, lasting))
+                .withMessageContaining("valid only from");
+    }
+
+    @Test
+    void oneThatRunsOutLaterIsReportedBeforehandAndAfterwards() throws Exception {
+        CertificateWatch watch =
+                watch(Tier.GATEWAY, issue("link", Algorithm.ecp256, 100), issue("own", Algorithm.ecp256, 90));
+        var metrics = new PrometheusRegistry();
+        watch.register(metrics);
+
+        now = day(77);
+        assertThat(watch.facts()).isEqualTo(Map.of("gateway_certificate_expires", day(90).toString()));
+        now = day(91);
+        assertThat(watch.facts()).containsKeys("gateway_certificate_EXPIRED", "link_certificate_expires");
+        assertThat(((GaugeSnapshot) metrics.scrape().get(0)).getDataPoints())
+                .filteredOn(point -> "gateway".equals(point.getLabels().get("certificate")))
+                .extracting(point -> Instant.ofEpochSecond((long) point.getValue()))
+                .containsExactly(day(90));
+    }
+
+    private CertificateWatch watch(Tier tier, KeyFiles link, KeyFiles gateway) throws IOException {
+        return new CertificateWatch(new NodeConfig.Tls(link.certificate(), link, gateway), tier, () -> now);
+    }
+
+    private KeyFiles issue(String name, Algorithm kind, int days) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=" + name)
+                .algorithm(kind)
+                .notBefore(START)
+                .notAfter(day(days))
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        return new KeyFiles(
+                Files.writeString(dir.resolve(name + ".pem"), bundle.getCertificatePEM()),
+                Files.writeString(dir.resolve(name + ".key"), bundle.getPrivateKeyPEM()));
+    }
+
+    private static Instant day(int number) {
+        return START.plus(Duration.ofDays(number));
+    }
+}

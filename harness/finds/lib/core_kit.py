@@ -139,11 +139,19 @@ SHIM = r"""
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <time.h>
 static volatile long long *behind; /* nanoseconds: the monotonic clock, the wall clock, the boot clock */
 static int (*gettime)(clockid_t, struct timespec *);
 static int (*timedwait)(pthread_cond_t *, pthread_mutex_t *, const struct timespec *);
+/* The JVM looks clock_gettime up in libc itself for the boot clock, which LD_PRELOAD alone does not change. */
+void *dlsym(void *library, const char *name) {
+  static void *(*real)(void *, const char *);
+  if (!real) real = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+  if (library != RTLD_NEXT && !strcmp(name, "clock_gettime")) return clock_gettime;
+  return real(library, name);
+}
 __attribute__((constructor)) static void begin(void) {
   gettime = dlsym(RTLD_NEXT, "clock_gettime");
   timedwait = dlsym(RTLD_NEXT, "pthread_cond_timedwait");

@@ -15,5 +15,5 @@ Another key ends the lease but not the process, so the gateway serves again once
 
 **Cost.** Three console questions a second from such a gateway, and a reading of the clock for each of its requests. When it hears no store group for 5 s, it refuses everything, and for a moment after a pause of that length.
 
-**Limits.** A lease that began just before the rotation may outlast a quick `--retire` by what is left of its 5 s. There is none while the replicas that answer are of 0.4.0.
+**Limits.** A quick `--retire` [waits for the lease to end](ops-woken-arrival-takes-retired-key.md). There is none while the replicas that answer are of 0.4.0.
 A spare that has the new key keeps the previous one until its own host retires it, as any gateway does.

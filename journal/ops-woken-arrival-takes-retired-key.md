@@ -1,4 +1,4 @@
-# A woken gateway whose plan was taken back takes the retired key until it gets the map
+# A woken gateway whose plan was taken back took the retired key
 
 **Found by** trying a limit of [the fix for arriving gateways](ops-plan-taken-back-keeps-retired-key.md) on real processes.
 
@@ -6,10 +6,11 @@
 
 **Cause.** It checks its key again only when it gets a newer map, and the tiers behind it take its calls meanwhile.
 
-**Narrowed, and still open.** An arrival now has [the lease of a spare](ops-rotate-skips-running-spare.md), so it judges no token if it wakes more than 5 s after it last asked. Taking the plan back, rotating and retiring may take less.
-The script did not show the bug afterwards, but on a busy machine, and the woken gateway closed the connections unanswered, so that proves little.
-By the code, a gateway that was in service when it froze, and was then removed, has no lease and does the same however long it slept; that was not tried.
+**First narrowed.** An arrival got [the lease of a spare](ops-rotate-skips-running-spare.md), so it judges no token if it wakes more than 5 s after it last asked. Taking the plan back, rotating and retiring could take less.
 
-Left to try: `--retire` waits until 5 s after the new key came into use, or tiers refuse a gateway which their map lacks.
+**Fix.** A replica remembers for 5 s which keys it has confirmed (`GrantedLeases`). `--retire` waits until this host's replicas have no such lease out that they would not renew. A fixed wait of 5 s would do the same, but in every retirement.
 
-**Test.** [The script](../harness/finds/ops-woken-arrival-takes-retired-key/run). Its control holds.
+**Tests.** `GrantedLeasesTest`, `RotationTest.aSpareThatSleptThroughARotationJudgesNoTokenUntilItsHostHasTheKey`, which now asks the spare as soon as it wakes, and [the script](../harness/finds/ops-woken-arrival-takes-retired-key/run).
+
+**Limit.** A gateway that was in service when it fell silent, and was then removed, has no lease. By the code, it takes its old keys when it returns, until it has the map and has left.
+A lease for ordinary gateways would make each refuse everything whenever the store is silent for 5 s, and after every such pause of its own. The store must instead refuse a call that a retired key admitted.

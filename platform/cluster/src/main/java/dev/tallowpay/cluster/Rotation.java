@@ -1,6 +1,7 @@
 package dev.tallowpay.cluster;
 
 import dev.tallowpay.files.RotatingKey;
+import dev.tallowpay.node.Membership;
 import dev.tallowpay.node.ReplacedKeys;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
  * accepts it. The old one is accepted until it is retired. Each step may be interrupted and repeated.
  */
 public final class Rotation {
-    /** Nodes read their key files once a second. */
+    /** Nodes read their key files once a second, and a lease lasts no longer than this. */
     private static final Duration LIMIT = Duration.ofSeconds(5);
 
     private static final Duration POLL = Duration.ofMillis(250);
@@ -49,7 +50,7 @@ public final class Rotation {
     public void rotate() throws IOException {
         byte[] next = folder.locked(this::announce);
         String fingerprint = RotatingKey.fingerprint(next);
-        List<Slot> lacking = await(cluster.slotsWithArrivals(), keys -> keys.contains(fingerprint));
+        List<Slot> lacking = await(cluster.slotsWithArrivals(), keyName(), keys -> keys.contains(fingerprint));
         if (!lacking.isEmpty()) {
             throw new ClusterException(
                     "the new key is not in use yet, because %s have not confirmed it. Copy %s to every other host, see that its nodes answer, and run this again on each"
@@ -70,7 +71,7 @@ public final class Rotation {
         });
     }
 
-    /** Ends a rotation. Returns when this machine's nodes no longer accept the old key. */
+    /** Ends a rotation. Returns when this machine's nodes no longer accept the old key, and no lease on it that they gave holds. */
     public void retire() throws IOException {
         List<String> kept = folder.locked(() -> {
             if (Files.exists(files.next()) && outgoing().isEmpty()) {
@@ -81,8 +82,14 @@ public final class Rotation {
                     .map(RotatingKey::fingerprint)
                     .toList();
         });
-        List<Slot> lagging = await(
-                cluster.slotsWithArrivals().stream().filter(cluster::isLocal).toList(), kept::containsAll);
+        List<Slot> local =
+                cluster.slotsWithArrivals().stream().filter(cluster::isLocal).toList();
+        List<Slot> lagging = await(local, keyName(), kept::containsAll);
+        if (lagging.isEmpty() && files.current().equals(folder.tokenKey())) {
+            List<Slot> replicas =
+                    local.stream().filter(slot -> slot.tier() == Tier.STORE).toList();
+            lagging = await(replicas, Membership.LEASED_TOKEN_KEYS, List::isEmpty);
+        }
         if (!lagging.isEmpty()) {
             throw new ClusterException(names(lagging) + " have not confirmed that they have let go of the old key");
         }
@@ -152,12 +159,12 @@ public final class Rotation {
     }
 
     /** Returns the nodes that are still in the way when the time is up. */
-    private List<Slot> await(List<Slot> slots, Predicate<List<String>> satisfied) {
+    private List<Slot> await(List<Slot> slots, String name, Predicate<List<String>> satisfied) {
         Consoles consoles = new Consoles(cluster);
         long giveUpAt = System.nanoTime() + LIMIT.toNanos();
         while (true) {
             boolean last = System.nanoTime() - giveUpAt > 0;
-            List<Holder> asked = Consoles.each(slots, slot -> ask(consoles, slot));
+            List<Holder> asked = Consoles.each(slots, slot -> ask(consoles, slot, name));
             List<Slot> inTheWay = asked.stream()
                     .filter(holder ->
                             holder.keys().map(satisfied.negate()::test).orElseGet(() -> matters(holder.slot(), asked)))
@@ -199,15 +206,20 @@ public final class Rotation {
                                 other -> other.answered() && other.slot().host().equals(slot.host()));
     }
 
-    private Holder ask(Consoles consoles, Slot slot) {
-        String name = String.valueOf(files.current().getFileName());
+    private String keyName() {
+        return String.valueOf(files.current().getFileName());
+    }
+
+    private Holder ask(Consoles consoles, Slot slot, String name) {
         try {
             return new Holder(
                     slot,
                     true,
                     Optional.ofNullable(
                                     consoles.ask(slot, PATIENCE, "membership").get(name))
-                            .map(keys -> List.of(keys.asText().split(" ", -1))));
+                            .map(keys -> keys.asText().isEmpty()
+                                    ? List.of()
+                                    : List.of(keys.asText().split(" ", -1))));
         } catch (IOException silent) {
             return new Holder(slot, false, Optional.empty());
         }

@@ -29,6 +29,21 @@ public record KeyPrints(String current, List<String> accepted, String outgoing) 
                 && accepted.stream().anyMatch(key -> theirs.contains(key) && !key.equals(theirOutgoing));
     }
 
+    /** Of the key that waits to come into use; empty if there is none. */
+    String next() {
+        return accepted.stream()
+                .filter(key -> !key.equals(current) && !key.equals(outgoing))
+                .findAny()
+                .orElse("");
+    }
+
+    KeyPrints without(String key) {
+        return new KeyPrints(
+                current,
+                accepted.stream().filter(other -> !other.equals(key)).toList(),
+                outgoing.equals(key) ? "" : outgoing);
+    }
+
     KeyPrints replacing(String key, String other) {
         UnaryOperator<String> swap = print -> print.equals(key) ? other : print;
         return new KeyPrints(swap.apply(current), accepted.stream().map(swap).toList(), swap.apply(outgoing));

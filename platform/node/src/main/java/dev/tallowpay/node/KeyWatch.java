@@ -20,10 +20,15 @@ final class KeyWatch implements Supplier<List<byte[]>> {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final System.Logger LOG = System.getLogger(KeyWatch.class.getName());
 
+    /** What is held, but for a next key that is withheld. */
+    private record Offered(List<byte[]> keys, KeyPrints prints) {}
+
     private final RotatingKey files;
     private final Supplier<List<String>> replaced;
-    private volatile List<byte[]> keys;
+    private List<byte[]> keys;
     private volatile KeyPrints prints;
+    private volatile Offered offered;
+    private String withheld = "";
     private String disowned = "";
     private String complaint = "";
 
@@ -33,6 +38,7 @@ final class KeyWatch implements Supplier<List<byte[]>> {
         this.files = files;
         this.keys = files.accepted();
         this.prints = KeyPrints.of(files, keys);
+        this.offered = new Offered(keys, prints);
         if (keys.size() > 1) {
             files.sync();
         }
@@ -41,11 +47,41 @@ final class KeyWatch implements Supplier<List<byte[]>> {
     /** The same list until the keys change. */
     @Override
     public List<byte[]> get() {
-        return keys;
+        return offered.keys();
     }
 
     KeyPrints prints() {
+        return offered.prints();
+    }
+
+    /** With a next key that is withheld. */
+    KeyPrints held() {
         return prints;
+    }
+
+    boolean withholds() {
+        return !offered.prints().equals(prints);
+    }
+
+    /** Does not accept the key with this fingerprint while it is only the next one. An empty fingerprint ends that. */
+    synchronized void withhold(String fingerprint) {
+        if (!fingerprint.isEmpty() && !fingerprint.equals(withheld)) {
+            LOG.log(Level.WARNING, "other hosts have retired the key {0}; delete {1}", fingerprint, files.next());
+        }
+        withheld = fingerprint;
+        offer();
+    }
+
+    private void offer() {
+        Offered next = new Offered(keys, prints);
+        if (!withheld.isEmpty() && withheld.equals(prints.next())) {
+            next = new Offered(
+                    keys.stream()
+                            .filter(key -> !RotatingKey.fingerprint(key).equals(withheld))
+                            .toList(),
+                    prints.without(withheld));
+        }
+        offered = next.keys().equals(offered.keys()) ? new Offered(offered.keys(), next.prints()) : next;
     }
 
     /** The listener hears of new keys before {@link #get} shows them. */
@@ -59,10 +95,8 @@ final class KeyWatch implements Supplier<List<byte[]>> {
         LOG.log(Level.WARNING, "another host has retired the key {0}; retire it on this host too", fingerprint);
         disowned = fingerprint;
         keys = owned(keys);
-        prints = new KeyPrints(
-                prints.current(),
-                keys.stream().map(RotatingKey::fingerprint).sorted().toList(),
-                "");
+        prints = prints.without(fingerprint);
+        offer();
     }
 
     private List<byte[]> owned(List<byte[]> all) {
@@ -95,6 +129,7 @@ final class KeyWatch implements Supplier<List<byte[]>> {
                 LOG.log(Level.INFO, "{0}: accepting {1}", files.current().getFileName(), next.accepted());
             }
             prints = next;
+            offer();
             complaint = "";
         } catch (IOException e) {
             if (!complaint.equals(e.toString())) {

@@ -28,6 +28,9 @@ public final class Membership {
     /** What a cluster's folder has until it knows that all shards have begun. */
     public static final String FOUNDING = "founding";
 
+    /** In a replica's description: the token keys that a gateway may still accept on its word, though it would now object. */
+    public static final String LEASED_TOKEN_KEYS = "token.key.leased";
+
     private final byte[] salt;
     private final SortedMap<String, String> terms;
     private final KeyWatch linkKeys;
@@ -40,6 +43,7 @@ public final class Membership {
     private final TokenKeyWitness witness;
     private final PeerConsoles consoles;
     private final TokenKeyCheck check;
+    private final GrantedLeases leases = new GrantedLeases(System::nanoTime);
     private volatile Supplier<Roster> rosters;
     private volatile boolean founded;
 
@@ -116,7 +120,9 @@ public final class Membership {
     }
 
     private CompletableFuture<Opinion> opinionOn(Question question) {
-        if (!witness.admits(question.keys()) && !witness.isBehind(question.replaced())) {
+        if (witness.admits(question.keys())) {
+            leases.grant(question.keys());
+        } else if (!witness.isBehind(question.replaced())) {
             return CompletableFuture.completedFuture(Opinion.ANOTHER);
         }
         String outgoing = question.keys().outgoing();
@@ -140,6 +146,8 @@ public final class Membership {
                 String.join(" ", token.accepted()),
                 "token.key.previous",
                 token.outgoing(),
+                LEASED_TOKEN_KEYS,
+                String.join(" ", leases.outlived(witness::admits)),
                 "token.key.in_doubt",
                 !witness.vouches());
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -164,13 +165,15 @@ final class TokenKeyCheck {
             long askedAt = System.nanoTime();
             boolean endless = awaited.getAsBoolean();
             Roster roster = rosters.get();
-            Question question = new Question(turn % roster.shards(), own.prints(), replaced.undisputed());
+            Question question = new Question(turn % roster.shards(), own.held(), replaced.undisputed());
             // A group that is down must not keep the others from being asked soon.
             int round = turn / roster.shards();
-            Opinion opinion = askGroup(question, round == 0 ? FIRST_PATIENCE : PATIENCE);
-            if (opinion == Opinion.SILENT && round > 0) {
-                opinion = askThroughPricing(question, self.index() + round);
-            }
+            Opinion opinion = examine(
+                    question,
+                    own,
+                    round == 0
+                            ? asked -> askGroup(asked, FIRST_PATIENCE)
+                            : asked -> askBothWays(asked, PATIENCE, self.index() + round));
             if (opinion == Opinion.ANOTHER) {
                 LOG.log(
                         Level.ERROR,
@@ -209,13 +212,12 @@ final class TokenKeyCheck {
             if (!endless && lease.isEndless()) {
                 lease.grant(askedAt, false);
             }
-            if (!lease.isEndless()) {
+            // An operator may choose a retired key again, and its rotation waits until this gateway has taken it up.
+            if (!lease.isEndless() || own.withholds()) {
                 int shards = rosters.get().shards();
-                Question question = new Question(silences % shards, own.prints(), replaced.undisputed());
-                Opinion opinion = askGroup(question, FIRST_PATIENCE);
-                if (opinion == Opinion.SILENT) {
-                    opinion = askThroughPricing(question, self.index() + silences / shards);
-                }
+                Question question = new Question(silences % shards, own.held(), replaced.undisputed());
+                int turn = self.index() + silences / shards;
+                Opinion opinion = examine(question, own, asked -> askBothWays(asked, FIRST_PATIENCE, turn));
                 switch (opinion) {
                     case SAME, RETIRED, CANNOT_TELL -> lease.grant(askedAt, endless);
                     case ANOTHER -> lease.revoke();
@@ -233,7 +235,28 @@ final class TokenKeyCheck {
         }
     }
 
-    private Opinion askThroughPricing(Question question, int turn) {
+    /** Keys are confirmed only once the next one, which may be left from a missed rotation, is withheld or known not to be retired. */
+    private static Opinion examine(Question question, KeyWatch own, Function<Question, Opinion> store) {
+        Opinion opinion = store.apply(question);
+        KeyPrints keys = question.keys();
+        if (keys.next().isEmpty() || (opinion != Opinion.SAME && opinion != Opinion.RETIRED)) {
+            return opinion;
+        }
+        // Replicas say whether a key is retired if it is named as the outgoing one.
+        KeyPrints asOutgoing = new KeyPrints(keys.current(), keys.accepted(), keys.next());
+        Opinion ofNext = store.apply(new Question(question.group(), asOutgoing, question.replaced()));
+        if (ofNext != Opinion.SAME && ofNext != Opinion.RETIRED) {
+            return ofNext;
+        }
+        own.withhold(ofNext == Opinion.RETIRED ? keys.next() : "");
+        return opinion;
+    }
+
+    private Opinion askBothWays(Question question, Duration patience, int turn) {
+        Opinion direct = askGroup(question, patience);
+        if (direct != Opinion.SILENT) {
+            return direct;
+        }
         List<Peer> pricing = rosters.get().tier(Tier.PRICING);
         return ask(pricing.get(turn % pricing.size()), question, PATIENCE.multipliedBy(2));
     }

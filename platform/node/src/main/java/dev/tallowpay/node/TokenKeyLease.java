@@ -9,7 +9,7 @@ import java.util.OptionalLong;
  */
 final class TokenKeyLease {
     /** Room for a renewal that finds one group silent, both directly and through a pricing node. */
-    private static final Duration TERM = Duration.ofSeconds(5);
+    static final Duration TERM = Duration.ofSeconds(5);
 
     private volatile OptionalLong endsAt = OptionalLong.empty();
 

@@ -32,6 +32,25 @@ class KeyWatchTest {
     }
 
     @Test
+    void aKeyIsWithheldOnlyWhileItIsTheNextOne(@TempDir Path dir) throws IOException {
+        var files = new RotatingKey(Files.write(dir.resolve("token.key"), NEW));
+        Files.write(files.next(), OLD);
+        var watch = new KeyWatch(files, List::of);
+
+        watch.withhold(watch.held().next());
+        List<byte[]> without = watch.get();
+        watch.reload(_ -> {});
+        assertThat(watch.get()).isSameAs(without).containsExactly(NEW);
+        assertThat(watch.prints().accepted()).containsExactly(RotatingKey.fingerprint(NEW));
+
+        Files.move(files.current(), files.previous());
+        Files.move(files.next(), files.current());
+        watch.reload(_ -> {});
+        assertThat(watch.get()).containsExactlyInAnyOrder(OLD, NEW);
+        assertThat(watch.withholds()).isFalse();
+    }
+
+    @Test
     void aDisownedKeyDoesNotComeBackAsTheNextOne(@TempDir Path dir) throws IOException {
         var files = new RotatingKey(Files.write(dir.resolve("token.key"), NEW));
         Files.write(files.previous(), OLD);

@@ -127,6 +127,7 @@ class RotationTest extends CommandTest {
         tallowpay("start", "--dir", b, "gateway-1").ok();
         Cluster front = Cluster.open(a);
         String old = front.token("shopper:ann", Duration.ofHours(1));
+        String oldKey = Files.readString(a.resolve("token.key"));
         Cluster spares = Cluster.open(b);
         Eventually.until(
                 "the spare to be ready", () -> spares.status().getFirst().state() == NodeStatus.State.READY);
@@ -141,6 +142,9 @@ class RotationTest extends CommandTest {
             Shell.run("kill", "-CONT", spare.pid()).ok();
         }
 
+        assertThat(curl(spares.slot("gateway-1"), old, 0).out())
+                .as("as soon as it wakes")
+                .doesNotContain("200");
         Eventually.until(
                 "the spare to refuse", () -> spares.status().getFirst().facts().has("refusing"));
 
@@ -150,6 +154,19 @@ class RotationTest extends CommandTest {
         assertThat(statuses(front, front.token("shopper:ann", Duration.ofHours(1))))
                 .containsExactly("200", "200");
         assertThat(statuses(front, old)).containsExactly("401", "401");
+
+        // The retired key is left as the spare's next one. Then the operator chooses it again.
+        tallowpay("stop", "--dir", b, "gateway-1").ok();
+        Files.writeString(b.resolve("token.key.next"), oldKey);
+        tallowpay("start", "--dir", b, "gateway-1").ok();
+        String current = front.token("shopper:ann", Duration.ofHours(1));
+        Eventually.until(
+                "the spare to be ready", () -> spares.status().getFirst().state() == NodeStatus.State.READY);
+        Eventually.until("the spare to serve", () -> statuses(front, current).equals(List.of("200", "200")));
+        assertThat(statuses(front, old)).containsExactly("401", "401");
+        Files.writeString(a.resolve("token.key.next"), oldKey);
+        tallowpay("rotate", "--dir", a, "token").ok();
+        assertThat(statuses(front, old)).containsExactly("200", "200");
     }
 
     @Test
@@ -318,25 +335,27 @@ class RotationTest extends CommandTest {
     }
 
     private static List<String> statuses(Cluster cluster, String token) {
-        Shell.require("curl");
         return cluster.slots(Tier.GATEWAY).stream()
-                .map(Slot::url)
-                .map(url -> Shell.run(
-                                "curl",
-                                "-s",
-                                "--insecure",
-                                "--noproxy",
-                                "*",
-                                "--retry",
-                                "10",
-                                "-o",
-                                "/dev/null",
-                                "-w",
-                                "%{http_code}",
-                                "--oauth2-bearer",
-                                token,
-                                url + "/v1/account")
-                        .ok())
+                .map(gateway -> curl(gateway, token, 10).ok())
                 .toList();
+    }
+
+    private static Shell.Result curl(Slot gateway, String token, int retries) {
+        Shell.require("curl");
+        return Shell.run(
+                "curl",
+                "-s",
+                "--insecure",
+                "--noproxy",
+                "*",
+                "--retry",
+                retries,
+                "-o",
+                "/dev/null",
+                "-w",
+                "%{http_code}",
+                "--oauth2-bearer",
+                token,
+                gateway.url() + "/v1/account");
     }
 }

@@ -144,16 +144,25 @@ final class MoneyCheck {
                 } else if (write.getStatus() == 409 && write.getAmount() <= left) {
                     dossier.breach(RIGHT_ANSWERS, "a refund was declined although the order covers it", write.getId());
                 }
-            } else if (write.getStatus() == 402 && write.getAmount() <= leastBalance) {
+            } else if (write.getStatus() == 402
+                    && write.getAmount() <= leastBalance + toppedUpBefore(write.getFromUs())) {
                 dossier.breach(RIGHT_ANSWERS, "a checkout was declined although the money was there", write.getId());
             }
         }
     }
 
-    /** A balance reflects every checkout acknowledged before it was asked for. Credits may take their time. */
+    /** A key that is only known to be applied does not count, since its credit may still be on its way. */
+    private long toppedUpBefore(long us) {
+        return writes.stream()
+                .filter(write -> is(write, Kind.TOP_UP) && write.getStatus() == 201 && Dossier.appliedBefore(write, us))
+                .mapToLong(Fact::getAmount)
+                .sum();
+    }
+
+    /** A balance reflects every checkout and top-up acknowledged before it was asked for. Refunds may take their time. */
     void balances() {
         for (Fact reading : dossier.readings(Kind.BALANCE)) {
-            long least = openingCredit;
+            long least = openingCredit + toppedUpBefore(reading.getFromUs());
             long most = openingCredit;
             for (Fact write : writes) {
                 boolean possible = Dossier.mayHaveApplied(write) && write.getFromUs() <= reading.getToUs();

@@ -75,6 +75,11 @@ class SafetyTest {
                     run.moved(REFUND, PRICE - 1, FIRST_ORDER);
                     run.moved(TOP_UP, 50, 0);
                 }),
+                new Plant("a balance without a top-up that only closing knew of", "", run -> {
+                    run.closed(run.request(TOP_UP, 1, 50, silence()), 4, 5, APPLIED, 1);
+                    run.request(BALANCE, 6, 0, read(OPENING_CREDIT - PRICE));
+                    run.moved(TOP_UP, 50, 0);
+                }),
                 new Plant("a price that was replaced 29 s ago", "", run -> {
                     run.request(PRICE_CHANGE, 1, PRICE + 1, applied(200, PRICE + 1));
                     run.request(QUOTE, 30, 0, read(PRICE));
@@ -205,6 +210,16 @@ class SafetyTest {
                         "a decline with money in the account",
                         "the money was there",
                         run -> run.checkout(1, answer(402, NOT_APPLIED))),
+                new Plant("a decline of what a top-up has covered", "the money was there", run -> {
+                    run.request(TOP_UP, 1, 2 * PRICE, applied(201, 2 * PRICE));
+                    run.request(CHECKOUT, 2, OPENING_CREDIT + PRICE, answer(402, NOT_APPLIED));
+                    run.moved(TOP_UP, 2 * PRICE, 0);
+                }),
+                new Plant("a balance without a top-up that was answered", "a balance of", run -> {
+                    run.request(TOP_UP, 1, 50, applied(201, 50));
+                    run.request(BALANCE, 2, 0, read(OPENING_CREDIT - PRICE));
+                    run.moved(TOP_UP, 50, 0);
+                }),
                 new Plant(
                         "a refund declined for nothing",
                         "the order covers it",

@@ -12,5 +12,4 @@
 
 **Tests.** `GrantedLeasesTest`, `RotationTest.aSpareThatSleptThroughARotationJudgesNoTokenUntilItsHostHasTheKey`, which now asks the spare as soon as it wakes, and [the script](../harness/finds/ops-woken-arrival-takes-retired-key/run).
 
-**Limit.** A gateway that was in service when it fell silent, and was then removed, has no lease. By the code, it takes its old keys when it returns, until it has the map and has left.
-A lease for ordinary gateways would make each refuse everything whenever the store is silent for 5 s, and after every such pause of its own. The store must instead refuse a call that a retired key admitted.
+**Limit.** A gateway that was in service when it fell silent, and was then removed, [has no lease](ops-removed-gateway-takes-retired-key.md).

@@ -334,13 +334,14 @@ class RotationTest extends CommandTest {
         assertThat(front.logTail(gateway)).contains("another token.key");
     }
 
-    private static List<String> statuses(Cluster cluster, String token) {
+    private List<String> statuses(Cluster cluster, String token) {
         return cluster.slots(Tier.GATEWAY).stream()
                 .map(gateway -> curl(gateway, token, 10).ok())
                 .toList();
     }
 
-    private static Shell.Result curl(Slot gateway, String token, int retries) {
+    /** Before a retry curl truncates its output, and fails if that is /dev/null. */
+    private Shell.Result curl(Slot gateway, String token, int retries) {
         Shell.require("curl");
         return Shell.run(
                 "curl",
@@ -351,7 +352,7 @@ class RotationTest extends CommandTest {
                 "--retry",
                 retries,
                 "-o",
-                "/dev/null",
+                dir.resolve("answer"),
                 "-w",
                 "%{http_code}",
                 "--oauth2-bearer",

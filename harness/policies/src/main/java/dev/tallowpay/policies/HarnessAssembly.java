@@ -1,9 +1,11 @@
 package dev.tallowpay.policies;
 
+import dev.tallowpay.gateway.admission.ControlledEdge;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.node.Assembly;
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import dev.tallowpay.policies.broken.BrokenEdges;
 import dev.tallowpay.policies.broken.InnerRetry;
 import dev.tallowpay.policies.broken.NoKeyCheck;
@@ -26,6 +28,7 @@ import dev.tallowpay.store.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 
 /** Puts together the node that a policy's name stands for. Whatever is not replaced here is the product. */
 final class HarnessAssembly implements Assembly {
@@ -49,8 +52,12 @@ final class HarnessAssembly implements Assembly {
             case BROKEN_NO_KEY_CHECK -> new NoKeyCheck();
             case BROKEN_INNER_RETRY -> new InnerRetry();
             case BROKEN_RELATIVE_DEADLINES -> new RelativeDeadlines();
-            case COORDINATED, BROKEN_ACK_BEFORE_SYNC, BROKEN_TIMEOUT_REFUSED, BROKEN_SLOW_BREAKER ->
-                Assembly.super.policy();
+            case COORDINATED,
+                    CANDIDATE,
+                    CANDIDATE_CATCH_UP,
+                    BROKEN_ACK_BEFORE_SYNC,
+                    BROKEN_TIMEOUT_REFUSED,
+                    BROKEN_SLOW_BREAKER -> Assembly.super.policy();
         };
     }
 
@@ -58,6 +65,15 @@ final class HarnessAssembly implements Assembly {
     public Edge edge(Node node, EdgeSettings edge) {
         if (settings.policy().isRival()) {
             return new OpenEdge(node);
+        }
+        if (settings.policy() == PolicyName.CANDIDATE || settings.policy() == PolicyName.CANDIDATE_CATCH_UP) {
+            return new ControlledEdge(
+                    node,
+                    edge,
+                    settings.policy() == PolicyName.CANDIDATE ? CatchUp.PACED : CatchUp.CAPACITY,
+                    new ReportFile(
+                            settings.recordDir().resolveSibling(node.self().name() + ".report")),
+                    new SplittableRandom());
         }
         Edge product = Assembly.super.edge(node, edge);
         return switch (settings.policy()) {

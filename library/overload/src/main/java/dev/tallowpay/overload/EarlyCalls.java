@@ -8,9 +8,9 @@ import java.util.OptionalLong;
  * second is no amplification and costs no spare. That holds only while second calls succeed: once one is too early again,
  * all are paced as retries. Not thread-safe.
  */
-final class EarlyCalls {
+public final class EarlyCalls {
     /** What they need arrives within this time when all is well. */
-    static final long WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+    public static final long WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Paced returns must have gone on succeeding for this long, because other paths may work while one does not. */
     private static final long DISTRUST_NANOS = Duration.ofSeconds(3).toNanos();
@@ -23,13 +23,13 @@ final class EarlyCalls {
     private long failedAt;
 
     /** They are marked among the refusals, and so are known at the same servers. */
-    EarlyCalls(Clock clock, RefusedKeys refused) {
+    public EarlyCalls(Clock clock, RefusedKeys refused) {
         this.clock = clock;
         this.refused = refused;
     }
 
     /** Notes an attempt that was too early, and says whether its return after {@link #WAIT_NANOS} will be free. */
-    boolean tooEarly(long intention, Visit visit) {
+    public boolean tooEarly(long intention, Visit visit) {
         if (visit == Visit.BOOKED && refused.contains(intention ^ MARK)) {
             failing = true;
             failedAt = clock.nanos();
@@ -40,7 +40,7 @@ final class EarlyCalls {
     }
 
     /** Whether this return was to be free. If so, the next is not. */
-    boolean takeFreeReturn(long intention) {
+    public boolean takeFreeReturn(long intention) {
         OptionalLong slot = refused.slot(intention ^ MARK);
         if (slot.isEmpty() || !AppointmentBook.isDue(slot.getAsLong())) {
             return false;
@@ -50,11 +50,11 @@ final class EarlyCalls {
     }
 
     /** If so, returns that were to be free are not after all. */
-    boolean failing() {
+    public boolean failing() {
         return failing;
     }
 
-    void retryAnswered(long intention) {
+    public void retryAnswered(long intention) {
         if (failing && clock.nanos() - failedAt > DISTRUST_NANOS && refused.contains(intention ^ MARK)) {
             failing = false;
         }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * window's own. It counts those in flight every few milliseconds, and takes off the usual number, or else those whose
  * answers later show that they were not held up. Not thread-safe.
  */
-final class OverdueCalls {
+public final class OverdueCalls {
     /** A call that is held up for less is everyday jitter, for which the budget leaves room. */
     private static final long JITTER_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -41,21 +41,23 @@ final class OverdueCalls {
     private double latencySum;
     private int answers;
 
-    OverdueCalls(long now) {
+    public OverdueCalls(long now) {
         step = stepAt(now) - 1;
         Arrays.setAll(counts, index -> new Count());
         Arrays.fill(latencies, Double.POSITIVE_INFINITY);
     }
 
-    boolean countDue(long now) {
+    public boolean countDue(long now) {
         return stepAt(now) != step;
     }
 
     /**
+     * Counts the calls in flight.
+     *
      * @param waitedNanos how long the latest request waited to be read; as many requests again are late with it
      * @param perNano the rate of first attempts
      */
-    void count(long now, int inFlight, long waitedNanos, double perNano) {
+    public void count(long now, int inFlight, long waitedNanos, double perNano) {
         long next = stepAt(now);
         if (answers > 0 && Math.floorDiv(next, STEPS_IN_WINDOW) != Math.floorDiv(step, STEPS_IN_WINDOW)) {
             latencies[windows++ % latencies.length] = latencySum / answers;
@@ -79,7 +81,7 @@ final class OverdueCalls {
         }
     }
 
-    double most(long waitedNanos, double perNano) {
+    public double most(long waitedNanos, double perNano) {
         return Math.max(most, unread(waitedNanos, perNano));
     }
 
@@ -87,13 +89,13 @@ final class OverdueCalls {
         return perNano * Math.max(0, waitedNanos - JITTER_NANOS);
     }
 
-    void answered(long latencyNanos) {
+    public void answered(long latencyNanos) {
         latencySum += latencyNanos;
         answers++;
     }
 
     /** See {@link Pacer#landed}. */
-    void landed(long readyAt, long sentAt, long landedAt) {
+    public void landed(long readyAt, long sentAt, long landedAt) {
         for (long past = Math.max(stepAt(sentAt), step - counts.length + 1); past <= step; past++) {
             Count count = countOf(past);
             boolean counted = count.step == past && count.at - sentAt > 0;

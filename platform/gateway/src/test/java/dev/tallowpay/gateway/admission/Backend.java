@@ -4,6 +4,7 @@ import static dev.tallowpay.gateway.admission.EdgeBench.SECOND;
 
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Landings;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
 import java.util.Arrays;
@@ -20,6 +21,9 @@ final class Backend implements Service {
 
     final Windows sent = new Windows();
     final Windows stored = new Windows();
+
+    /** Whether answers say when their calls were sent to the store, as those of the real tiers do. */
+    boolean timesLandings;
 
     private final EdgeBench bench;
     private final long serviceNanos;
@@ -65,6 +69,9 @@ final class Backend implements Service {
         freeAt[call.shard()] = starts + serviceNanos;
         bench.at(starts + LATENCY, () -> {
             call.context().feedback().queued(starts - now);
+            if (timesLandings) {
+                Landings.note(call.context().feedback(), reaches);
+            }
             done.accept(ANSWER);
         });
     }

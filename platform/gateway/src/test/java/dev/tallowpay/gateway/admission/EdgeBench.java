@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryBudget;
+import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.CoordinatedPolicy;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +38,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Real edges in virtual time. Unless it is replaced, their pricing tier refuses everything while it is down. */
 final class EdgeBench {
+    /** Which edge runs. {@code -Dedge=CONTROLLED} puts the tests that do not say on the new one. */
+    enum Design {
+        COORDINATED,
+        CONTROLLED,
+        /** The same, with queues that leave as fast as the limit allows. */
+        CONTROLLED_CATCHING_UP
+    }
+
     static final long SECOND = 1_000_000_000L;
 
     /** Calls that reached the pricing tier while it was up, in each tenth of a second. */
@@ -55,6 +65,7 @@ final class EdgeBench {
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
     private final Roster roster;
+    private final Design design;
     private boolean guarded;
 
     EdgeBench(int count) {
@@ -62,6 +73,11 @@ final class EdgeBench {
     }
 
     EdgeBench(int count, int shards) {
+        this(count, shards, Design.valueOf(System.getProperty("edge", "COORDINATED")));
+    }
+
+    EdgeBench(int count, int shards, Design design) {
+        this.design = design;
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
         roster = new Roster(IntStream.range(0, count + shards * Roster.REPLICAS)
                 .mapToObj(
@@ -172,6 +188,7 @@ final class EdgeBench {
         Gateway old = gateways.get(index);
         var fresh = new Gateway(old.self);
         fresh.savedRate = old.savedRate;
+        fresh.savedReport = old.savedReport;
         fresh.savedAt = old.savedAt;
         gateways.set(index, fresh);
         edges.set(index, fresh.start());
@@ -201,6 +218,7 @@ final class EdgeBench {
 
     private final class Gateway extends VirtualLoop implements Node, Messenger, RateMemory {
         private double savedRate;
+        private byte @Nullable [] savedReport;
         private long savedAt;
         private final Peer self;
         private final CoordinatedPolicy policy = new CoordinatedPolicy();
@@ -213,7 +231,28 @@ final class EdgeBench {
         }
 
         Edge start() {
-            return new CoordinatedEdge(this, new EdgeSettings(RetryBudget.MAX_SHARE, this, new byte[32], 0, 1L << 30));
+            var settings = new EdgeSettings(RetryBudget.MAX_SHARE, this, new byte[32], 0, 1L << 30);
+            if (design == Design.COORDINATED) {
+                return new CoordinatedEdge(this, settings);
+            }
+            var catchUp = design == Design.CONTROLLED ? CatchUp.PACED : CatchUp.CAPACITY;
+            return new ControlledEdge(
+                    this, settings, catchUp, new Disk(), new SplittableRandom(nanos() + self.index()));
+        }
+
+        private final class Disk implements ReportStore {
+            @Override
+            public void recall(BiConsumer<byte[], Duration> found) {
+                if (savedReport != null) {
+                    found.accept(savedReport, Duration.ofNanos(nanos() - savedAt));
+                }
+            }
+
+            @Override
+            public void save(byte[] report) {
+                savedReport = report;
+                savedAt = nanos();
+            }
         }
 
         @Override

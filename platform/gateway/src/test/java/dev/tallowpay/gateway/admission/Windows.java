@@ -26,11 +26,17 @@ final class Windows {
      * @param leastPerSecond the base is never taken for less
      */
     double worstOver(Windows organic, double leastPerSecond) {
+        return worstOver(organic, leastPerSecond, steps.length * SECOND / STEPS_PER_S);
+    }
+
+    /** The same, of the windows that end by then. One that reaches past the end of a run would be too short. */
+    double worstOver(Windows organic, double leastPerSecond, long untilNanos) {
+        long end = untilNanos * STEPS_PER_S / SECOND;
         double worst = 0;
         for (int from = 0; from < steps.length; from++) {
             int events = 0;
             int base = 0;
-            for (int to = from; to < steps.length; to++) {
+            for (int to = from; to < end; to++) {
                 events += steps[to];
                 base += organic.steps[to];
                 if (to + 1 - from >= STEPS_PER_S && base >= 1000) {

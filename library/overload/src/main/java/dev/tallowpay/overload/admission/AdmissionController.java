@@ -1,0 +1,207 @@
+package dev.tallowpay.overload.admission;
+
+import dev.tallowpay.overload.Arrival;
+import dev.tallowpay.overload.ByteAllowance;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.EarlyCalls;
+import dev.tallowpay.overload.Hint;
+import dev.tallowpay.overload.RefusedKeys;
+import dev.tallowpay.overload.TicketOffice;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One server's admission. It keeps what the fleet passes on under 1.2 times its first attempts, whatever the callers do.
+ *
+ * <p>It has no thread, timer or socket. Its owner calls {@link #tick} every {@link #TICK} and sends the result to the other
+ * servers, and calls {@link #pump} every few milliseconds while anybody {@linkplain #hasWaiting waits}. Not thread-safe.
+ */
+public final class AdmissionController {
+    public static final Duration TICK = Duration.ofNanos(Fleet.TICK_NANOS);
+
+    /** What an older process knew of the traffic is no guide. */
+    private static final Duration LONGEST_RESTART = Duration.ofMinutes(2);
+
+    /** How one class of traffic is doing. */
+    public record Status(
+            double retryShare, long bookedAheadNanos, int queueLength, long oldestNanos, boolean ceiling) {}
+
+    private final Clock clock;
+    private final Fleet fleet;
+    private final Bookings bookings;
+    private final Invitations invitations;
+    private final SlidingWindow allClasses = new SlidingWindow();
+    private final List<Scheduler> schedulers = new ArrayList<>();
+    private final List<Population> populations = new ArrayList<>();
+    private long tickedAt;
+
+    /** Since when this process, or the one before it, has not seen the traffic. */
+    private long absentSince;
+
+    /** @param refused tells the other servers what it hears, and learns what they do */
+    public AdmissionController(
+            AdmissionSettings settings,
+            RefusedKeys refused,
+            TicketOffice tickets,
+            Clock clock,
+            RandomGenerator random) {
+        long now = clock.nanos();
+        this.clock = clock;
+        this.tickedAt = now;
+        this.absentSince = now;
+        this.fleet = new Fleet(settings.server(), 2 * settings.classes(), now);
+        this.bookings = new Bookings(refused, tickets, new EarlyCalls(clock, refused), fleet, random);
+        this.invitations = new Invitations(now);
+        var memory = new ByteAllowance(settings.queueBytes());
+        for (int index = 0; index < settings.classes(); index++) {
+            var marked = new Population(2 * index, true, fleet, now);
+            var unmarked = new Population(2 * index + 1, false, fleet, now);
+            var spare = new SpareAccount(marked, unmarked, fleet, allClasses, settings.retryShare(), now);
+            var traffic = new TrafficClass(clock, marked, unmarked, spare, bookings);
+            schedulers.add(new Scheduler(traffic, new Backlog(traffic, memory, settings.catchUp())));
+            populations.addAll(List.of(marked, unmarked));
+        }
+    }
+
+    /** Sends the job, now or later, or refuses it. */
+    public AttemptKind submit(Job job) {
+        long now = clock.nanos();
+        AttemptKind kind = arrived(job.arrival(), now);
+        schedulers.get(job.arrival().kind()).submit(job, kind, now);
+        return kind;
+    }
+
+    /** The result of {@link #turnAway}. */
+    public record Refusal(AttemptKind kind, Hint hint) {}
+
+    /** In place of {@link #submit}, for an attempt that cannot wait and whose path has no room. Its body is not needed. */
+    public Refusal turnAway(Arrival arrival, Reason reason) {
+        long now = clock.nanos();
+        AttemptKind kind = arrived(arrival, now);
+        return new Refusal(kind, schedulers.get(arrival.kind()).turnAway(arrival, kind, reason, now));
+    }
+
+    /** Counts a marked attempt that was refused unread. It did come, so it is not missing. */
+    public void dismissed(int trafficClass, long arrivedAt) {
+        noteArrival(arrivedAt, clock.nanos());
+        Population marked = schedulers.get(trafficClass).traffic.marked();
+        marked.count(Stat.LATE, 1);
+        marked.count(Stat.REFUSED, 1);
+    }
+
+    private AttemptKind arrived(Arrival arrival, long now) {
+        AttemptKind kind = bookings.classify(arrival, now);
+        if (kind.unseen()) {
+            noteArrival(arrival.arrivedAt(), now);
+        } else if (arrival.number() > 1) {
+            invitations.retried(arrival.ticket() != null, now);
+        }
+        return kind;
+    }
+
+    private void noteArrival(long arrivedAt, long now) {
+        long gap = fleet.arrived(arrivedAt, now);
+        if (gap > 0) {
+            populations.forEach(population -> population.gapEnded(gap, now));
+        }
+    }
+
+    /** Whether a caller who met silence may retry now. If so, it is counted. */
+    public boolean invite() {
+        return invitations.invite(clock.nanos());
+    }
+
+    /** Hears that a caller who has fallen quiet could be reached at that moment, so that its rest is no fault. */
+    public void linkAlive(long at) {
+        fleet.linkAlive(at);
+    }
+
+    /** Hears that this server is stopping, so that its silence is no fault. */
+    public void leave() {
+        fleet.leave();
+    }
+
+    /** Sets the size of the fleet, which is 1 at first. */
+    public void resize(int servers) {
+        fleet.resize(servers);
+    }
+
+    public boolean hasWaiting() {
+        for (Scheduler scheduler : schedulers) {
+            if (scheduler.hasWaiting()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sends those who wait, as far as they can be paid for. */
+    public void pump() {
+        long now = clock.nanos();
+        schedulers.forEach(scheduler -> scheduler.pump(now));
+    }
+
+    /** Returns the report for the other servers to {@link #hear}, and for a later process to {@link #restore}. */
+    public byte[] tick() {
+        long now = clock.nanos();
+        double seconds = Math.max(1, now - tickedAt) / 1e9;
+        tickedAt = now;
+        double baseline = 0;
+        double ownBaseline = 0;
+        for (Population population : populations) {
+            baseline += population.steady();
+            ownBaseline += population.steady() * population.part();
+        }
+        Report own = fleet.tick(now, baseline, ownBaseline);
+        Report counts = fleet.counts();
+        allClasses.tick(now, counts.total(Stat.FIRST), counts.total(Stat.OWED), counts.total(Stat.LENT));
+        double slotsPerSecond = 0;
+        for (Scheduler scheduler : schedulers) {
+            scheduler.tick(now, seconds, own, fleet.deserted());
+            Population marked = scheduler.traffic.marked();
+            slotsPerSecond += marked.steady() > 0 ? scheduler.traffic.spare().slotsPerSecond(marked, now) : 0;
+        }
+        invitations.tick(Math.max(slotsPerSecond, 1.0 / fleet.servers()), fleet.servers(), now);
+        pump();
+        return own.toBytes();
+    }
+
+    /** Takes another server's report, once. It does no harm if some are lost. */
+    public void hear(ByteBuffer report) {
+        long now = clock.nanos();
+        Report heard = Report.read(report, populations.size());
+        if (fleet.heard(heard, now) && heard.uptimeNanos > now - absentSince + Fleet.TICK_NANOS) {
+            for (Population population : populations) {
+                population.join(heard, now);
+                population.dropMissing(now);
+            }
+        }
+    }
+
+    /** Takes a report that this server's last process made so long ago. Call it before any other method but {@link #resize}. */
+    public void restore(ByteBuffer report, Duration age) {
+        if (!age.isNegative() && age.compareTo(LONGEST_RESTART) < 0) {
+            long now = clock.nanos();
+            absentSince = now - age.toNanos();
+            Report last = Report.read(report, populations.size());
+            populations.forEach(population -> population.restore(last, age.toNanos(), now));
+        }
+    }
+
+    public Status status(int trafficClass) {
+        long now = clock.nanos();
+        Scheduler scheduler = schedulers.get(trafficClass);
+        TrafficClass traffic = scheduler.traffic;
+        return new Status(
+                traffic.spare().share(),
+                Math.max(
+                        traffic.marked().bookedAheadNanos(now),
+                        traffic.unmarked().bookedAheadNanos(now)),
+                scheduler.backlog.size(),
+                scheduler.backlog.oldestNanos(),
+                traffic.marked().capped() || traffic.unmarked().capped());
+    }
+}

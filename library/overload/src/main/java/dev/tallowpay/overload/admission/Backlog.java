@@ -1,0 +1,185 @@
+package dev.tallowpay.overload.admission;
+
+import dev.tallowpay.overload.Arrival;
+import dev.tallowpay.overload.ByteAllowance;
+import dev.tallowpay.overload.WaitQueue;
+import dev.tallowpay.overload.WaitQueue.Offer;
+import dev.tallowpay.overload.admission.AdmissionSettings.CatchUp;
+import dev.tallowpay.overload.admission.Attempt.Origin;
+import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The attempts whose deadlines let them wait out a fault, in a queue for each path. The queues take turns at the spare. */
+final class Backlog {
+    /** After so many ticks it is the callers who have gone, and not this process that stood still. */
+    private static final int DESERTED_TICKS = 10;
+
+    private final TrafficClass traffic;
+    private final SpareAccount spare;
+    private final ByteAllowance memory;
+    private final CatchUp catchUp;
+    private final List<Path> paths = new ArrayList<>();
+
+    /** Those that have a queue, in the order of their turns. */
+    private final ArrayDeque<Path> occupied = new ArrayDeque<>();
+
+    private int desertedTicks;
+
+    Backlog(TrafficClass traffic, ByteAllowance memory, CatchUp catchUp) {
+        this.traffic = traffic;
+        this.spare = traffic.spare();
+        this.memory = memory;
+        this.catchUp = catchUp;
+    }
+
+    boolean isEmpty() {
+        return occupied.isEmpty();
+    }
+
+    Path pathOf(Arrival arrival) {
+        while (paths.size() <= arrival.shard()) {
+            paths.add(new Path(traffic.clock(), memory));
+        }
+        return paths.get(arrival.shard());
+    }
+
+    /** Where there is a queue, whoever can wait joins it or is refused. Says whether that was so. */
+    boolean takes(Attempt attempt, long now) {
+        Path path = attempt.path;
+        if (path.queue.size() == 0 || attempt.arrival.endsDoubt() || path.down(now)) {
+            return false;
+        }
+        if (attempt.kind == AttemptKind.LATE) {
+            path.queue.pathClosed();
+        }
+        Offer offer = offer(attempt);
+        // One who is about to expire goes before a newcomer, who can still be refused in time.
+        if (offer == Offer.CANNOT_WAIT && !(attempt.kind == AttemptKind.FIRST && path.queue.urgent())) {
+            return false;
+        }
+        if (offer != Offer.WAITS) {
+            attempt.refuse(offer == Offer.UNFAIR ? Reason.UNFAIR : Reason.OVERLOADED);
+        }
+        return true;
+    }
+
+    /** Gives the send of a first attempt that it took to whoever has waited longest. The ceiling may hold back so many. */
+    void payForOldest(Path path, Population population, double mostHeldBack, long now) {
+        if (population.capped()) {
+            path.prepaid = (int) Math.min(path.prepaid + 1, mostHeldBack / occupied.size() + 1);
+            path.blocked = false;
+        } else {
+            release(path, Payment.FIRST_ATTEMPT, now);
+        }
+    }
+
+    /** Only a closed path, a pause or a silence starts a queue, so lasting overload is refused. */
+    void queueOrRefuse(Attempt attempt, Reason reason, long now) {
+        boolean mayWait = WaitQueue.isPatient(attempt.arrival) && !attempt.path.down(now);
+        if (mayWait) {
+            attempt.path.queue.pathClosed();
+        }
+        if (!mayWait || offer(attempt) != Offer.WAITS) {
+            attempt.refuse(reason);
+        }
+    }
+
+    private Offer offer(Attempt attempt) {
+        if (!WaitQueue.isPatient(attempt.arrival)) {
+            return Offer.CANNOT_WAIT;
+        }
+        Offer offer = attempt.path.queue.offer(attempt, traffic.usualRate() / paths.size());
+        if (offer == Offer.WAITS) {
+            attempt.job.queued();
+            enlist(attempt.path);
+        }
+        return offer;
+    }
+
+    /** For one that has waited too long to be refused, and whose send did nothing. */
+    void putBack(Attempt attempt, boolean sentOn) {
+        attempt.path.blocked |= !sentOn;
+        attempt.path.queue.putBack(attempt);
+        enlist(attempt.path);
+    }
+
+    private void enlist(Path path) {
+        if (path.queue.size() == 1 && !occupied.contains(path)) {
+            occupied.addLast(path);
+        }
+    }
+
+    /** Sends all that can be paid for. */
+    void send(boolean mayUseSpare, long now) {
+        for (int unpaid = 0; unpaid < occupied.size(); ) {
+            Path path = occupied.removeFirst();
+            if (path.queue.size() == 0) {
+                continue;
+            }
+            occupied.addLast(path);
+            Payment payment = path.blocked ? Payment.NONE : pay(path, mayUseSpare, now);
+            unpaid = payment == Payment.NONE ? unpaid + 1 : 0;
+            if (payment != Payment.NONE) {
+                release(path, payment, now);
+            }
+        }
+    }
+
+    private Payment pay(Path path, boolean mayUseSpare, long now) {
+        if (catchUp == CatchUp.CAPACITY && !path.queue.closed()) {
+            return Payment.CAPACITY;
+        }
+        Population capped = traffic.marked().capped() ? traffic.marked() : traffic.unmarked();
+        path.prepaid = capped.capped() ? path.prepaid : 0;
+        if (path.prepaid > 0) {
+            Payment payment = spare.payFirst(capped, now);
+            path.prepaid -= payment == Payment.NONE ? 0 : 1;
+            return payment;
+        }
+        if (!mayUseSpare) {
+            return Payment.NONE;
+        }
+        return path.queue.closed() ? spare.payTrial(now) : spare.payOwed(false, true, now);
+    }
+
+    private void release(Path path, Payment payment, long now) {
+        Attempt next = path.queue.next();
+        for (; next != null && next.overAt(now); next = path.queue.next()) {
+            next.refuse(Reason.EXPIRED);
+        }
+        if (next == null) {
+            spare.refund(payment);
+            return;
+        }
+        path.blocked = path.queue.closed();
+        next.send(path.queue.closed() ? Origin.TRIAL : Origin.QUEUE, payment, now);
+    }
+
+    /**
+     * Refuses those who would be over by the next tick.
+     *
+     * @param unfunded whether the spare that would pay for them is now earned at other servers. They are then sent there.
+     */
+    void tick(long nextTick, boolean unfunded) {
+        desertedTicks = unfunded ? desertedTicks + 1 : 0;
+        List<Attempt> over = new ArrayList<>();
+        for (Path path : occupied) {
+            path.blocked = false;
+            over.addAll(path.queue.removeIf(attempt -> desertedTicks > DESERTED_TICKS || attempt.overAt(nextTick)));
+        }
+        over.forEach(attempt -> attempt.refuse(attempt.overAt(nextTick) ? Reason.EXPIRED : Reason.UNAVAILABLE));
+    }
+
+    int size() {
+        return occupied.stream().mapToInt(path -> path.queue.size()).sum();
+    }
+
+    long oldestNanos() {
+        return occupied.stream()
+                .mapToLong(path -> path.queue.oldestNanos())
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tallowpay.overload.admission;
+
+import java.util.Arrays;
+
+/** The usual rate of first attempts. It learns from seconds without a silence, and does not rise while many are refused. */
+final class Baseline {
+    /** It is the mean of about so many requests, or else of the last few seconds. */
+    private static final double REQUESTS = 4_000;
+
+    private static final int FEWEST_SECONDS = 5;
+    private static final int MOST_SECONDS = 60;
+
+    /** A second that is so many standard deviations off shows that the rate has changed. */
+    private static final double CHANGE = 4;
+
+    /** A flash crowd is refused in part, and will not be there to earn the spare for its own retries. */
+    private static final double TROUBLED_SHARE = 0.02;
+
+    private final double[] recent = new double[FEWEST_SECONDS];
+    private int next;
+    private double steady;
+    private double perSecond;
+    private int samples;
+    private double arrivals;
+    private double refusals;
+    private double seconds;
+    private boolean spoilt;
+
+    /** A silence or an overload is noticed late, so a second counts only once the next has passed. */
+    private double previous = Double.NaN;
+
+    private boolean previousTroubled;
+
+    double perSecond() {
+        return perSecond;
+    }
+
+    /** The lowest that it has been in the last few seconds. A batch or a surge does not raise it. */
+    double steady() {
+        return steady;
+    }
+
+    /** Starts from what another process learned, unless this one has learned something itself. */
+    void adopt(double learned) {
+        if (samples == 0 && learned > 0) {
+            perSecond = learned;
+            samples = FEWEST_SECONDS;
+            steady = learned;
+            Arrays.fill(recent, learned);
+        }
+    }
+
+    void forget() {
+        perSecond = 0;
+        steady = 0;
+        samples = 0;
+    }
+
+    /** @param suspect whether the arrivals may be too few or too many, because of a silence */
+    void tick(double elapsedSeconds, double arrived, double refused, boolean suspect) {
+        seconds += elapsedSeconds;
+        arrivals += arrived;
+        refusals += refused;
+        spoilt |= suspect;
+        if (seconds < 1) {
+            return;
+        }
+        boolean troubled = refusals > TROUBLED_SHARE * arrivals;
+        boolean mayRise = samples == 0 || !(troubled || previousTroubled);
+        if (!spoilt && !Double.isNaN(previous) && (mayRise || (hasChanged() && previous < perSecond))) {
+            learn();
+        }
+        previous = spoilt ? Double.NaN : arrivals / seconds;
+        previousTroubled = troubled;
+        seconds = 0;
+        arrivals = 0;
+        refusals = 0;
+        spoilt = false;
+    }
+
+    private boolean hasChanged() {
+        return Math.abs(previous - perSecond) > CHANGE * Math.sqrt(perSecond + 1);
+    }
+
+    private void learn() {
+        double memory = Math.max(FEWEST_SECONDS, Math.min(MOST_SECONDS, REQUESTS / (perSecond + 1)));
+        samples = hasChanged() ? Math.min(samples, 1) + 1 : (int) Math.min(samples + 1, memory);
+        perSecond += (previous - perSecond) / samples;
+        recent[next++ % recent.length] = perSecond;
+        steady = Arrays.stream(recent).min().orElseThrow();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tallowpay.overload.admission;
+
+import java.time.Duration;
+
+/**
+ * While some first attempts may be retries in disguise, they earn nothing, and the fleet's sends stay under a fixed rate.
+ * This is one server's token bucket for its part of that rate.
+ */
+final class Ceiling {
+    /** Just under the bound. */
+    private static final double LIMIT = 1.19;
+
+    /** The true first attempts of a window may be so many standard deviations fewer than usual. */
+    private static final double CHANCE = 4;
+
+    /** Tokens are kept this long, since a loop does not turn evenly. */
+    private static final long DEPTH_NANOS = Duration.ofMillis(5).toNanos();
+
+    /** Where no server has any demand, each keeps its usual part. */
+    private static final double USUAL_WEIGHT = 0.05;
+
+    private final Population marked;
+    private final Population unmarked;
+    private double part;
+    private double reportedDemand;
+    private double perNano;
+    private double tokens;
+    private long filledAt;
+
+    Ceiling(Population marked, Population unmarked, long now) {
+        this.marked = marked;
+        this.unmarked = unmarked;
+        this.filledAt = now;
+    }
+
+    boolean on() {
+        return marked.capped() || unmarked.capped();
+    }
+
+    /** What it leaves for retries, for each usual first attempt. */
+    double share() {
+        double window = Math.max(SlidingWindow.LEAST_CALLS, marked.baseline() + unmarked.baseline());
+        return LIMIT * (1 - CHANCE / Math.sqrt(window)) - 1;
+    }
+
+    /** The rate is divided by demand. This server's own counts as the others have heard it, so that the parts add up. */
+    void tick(boolean informed) {
+        double demand = marked.demand() + unmarked.demand();
+        double others = marked.fleetDemand() + unmarked.fleetDemand() - demand;
+        double usual = USUAL_WEIGHT * (marked.baseline() + unmarked.baseline());
+        double ownUsual = USUAL_WEIGHT * (marked.baseline() * marked.part() + unmarked.baseline() * unmarked.part());
+        reportedDemand = Math.min(reportedDemand, demand);
+        double weight = informed ? 1 : 0;
+        part = usual == 0 ? 0 : (weight * reportedDemand + ownUsual) / (weight * (reportedDemand + others) + usual);
+        reportedDemand = demand;
+    }
+
+    /**
+     * Whether one more may be sent, other than a first attempt of a population that is not under the ceiling.
+     *
+     * @param earned what such a first attempt earns of the spare
+     * @param taken what is already taken of it
+     */
+    boolean hasToken(long now, double earned, double taken, double overdraft) {
+        if (!on()) {
+            return true;
+        }
+        perNano = part * (rateOf(marked, earned, taken) + rateOf(unmarked, earned, taken)) / 1e9;
+        tokens = Math.min(1 + perNano * DEPTH_NANOS, tokens + perNano * (now - filledAt));
+        filledAt = now;
+        return tokens >= 1 - overdraft;
+    }
+
+    /** A negative number gives back. */
+    void take(int count) {
+        tokens -= on() ? count : 0;
+    }
+
+    private double rateOf(Population population, double earned, double taken) {
+        return population.capped()
+                ? Math.max(0, 1 + Math.min(earned, share()) - taken) * population.baseline()
+                : Math.max(0, earned - taken) * population.fleetDemand();
+    }
+}

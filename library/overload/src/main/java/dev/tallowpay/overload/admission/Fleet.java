@@ -1,0 +1,202 @@
+package dev.tallowpay.overload.admission;
+
+import dev.tallowpay.overload.admission.Report.State;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What this server knows of the whole fleet, itself included, as of the last tick. */
+final class Fleet {
+    static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A server that has not reported for this long is frozen, dead or cut off. */
+    private static final long UNHEARD_NANOS = 4 * TICK_NANOS;
+
+    /** A shorter gap cannot by itself fill the room that the bound leaves. */
+    private static final long LEAST_GAP_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** With fewer requests missing, a gap may be chance. */
+    static final double LEAST_MISSING = 20;
+
+    /** After this long, a server that is silent is taken to have been removed, or to get no traffic on purpose. */
+    static final long LONGEST_SILENCE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** A sign of life from the callers' link is good for this long, by when the next will have come. */
+    private static final long ALIVE_NANOS = Duration.ofMillis(600).toNanos();
+
+    /** After a start or a pause, it takes this long to hear from everybody. */
+    private static final long INFORMED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private record Heard(Report report, long at) {}
+
+    final int self;
+    private final int populations;
+    private final long startedAt;
+    private final Map<Integer, Heard> peers = new HashMap<>();
+    private int servers = 1;
+    private long ticks;
+    private long tickedAt;
+    private long wokeAt;
+    private boolean whole = true;
+    private long arrivalAt;
+    private long aliveAt;
+    private double ownBaseline;
+    private State state = State.SERVING;
+    private boolean silent;
+    private boolean resting;
+    private Report own;
+    private Report incoming;
+    private Report counts;
+    private Report others;
+
+    Fleet(int self, int populations, long now) {
+        this.self = self;
+        this.populations = populations;
+        this.startedAt = now;
+        this.tickedAt = now;
+        this.wokeAt = now;
+        this.arrivalAt = now;
+        this.aliveAt = now;
+        this.own = new Report(populations);
+        this.incoming = new Report(populations);
+        this.counts = new Report(populations);
+        this.others = new Report(populations);
+    }
+
+    void resize(int servers) {
+        this.servers = servers;
+    }
+
+    int servers() {
+        return servers;
+    }
+
+    /** From 0 to 1, and spread evenly over the fleet. With it, servers that each have a fraction of a send take turns. */
+    double phase() {
+        return (self % servers + 0.5) / servers;
+    }
+
+    /** The same, and each server has another at each tick. */
+    double rotatingPhase() {
+        return (double) ((self + ticks) % servers) / servers;
+    }
+
+    /** The report that this server is filling in. */
+    Report own() {
+        return own;
+    }
+
+    /** The sum of all reports between the last two ticks. It is for counts. */
+    Report counts() {
+        return counts;
+    }
+
+    /** The sum of the latest report of each other server that is in touch. It is for levels. */
+    Report others() {
+        return others;
+    }
+
+    /** Whether callers may have been unable to reach some server in the last tick. */
+    boolean silent() {
+        return silent;
+    }
+
+    /** Whether callers have stopped who can still be reached, and no server is silent. */
+    boolean resting() {
+        return resting && !silent;
+    }
+
+    /** Whether the others' reports have had time to come. */
+    boolean informed() {
+        return tickedAt - wokeAt > INFORMED_NANOS;
+    }
+
+    /** Whether every server has its usual callers. */
+    boolean whole() {
+        return whole;
+    }
+
+    /** Whether this server's usual traffic has stopped, or is about to. */
+    boolean deserted() {
+        return state == State.SILENT || state == State.LEAVING;
+    }
+
+    /** Counts an arrival, and gives the length of the silence that it ends, if that was too short for callers to move; or 0. */
+    long arrived(long arrivedAt, long now) {
+        long gap = stateAt(arrivedAt) == State.SILENT ? arrivedAt - arrivalAt : 0;
+        arrivalAt = now;
+        return gap < INFORMED_NANOS && informed() ? gap : 0;
+    }
+
+    void linkAlive(long at) {
+        aliveAt = at - aliveAt > 0 ? at : aliveAt;
+    }
+
+    void leave() {
+        state = State.LEAVING;
+    }
+
+    private State stateAt(long now) {
+        long gap = now - arrivalAt;
+        if (state == State.LEAVING) {
+            return state;
+        }
+        if (gap <= LEAST_GAP_NANOS || gap > LONGEST_SILENCE_NANOS || ownBaseline * gap / 1e9 < LEAST_MISSING) {
+            return State.SERVING;
+        }
+        return aliveAt - arrivalAt > 0 && now - aliveAt < ALIVE_NANOS ? State.RESTING : State.SILENT;
+    }
+
+    /** Says whether it is the first report of that server. */
+    boolean heard(Report report, long now) {
+        incoming.add(report);
+        return peers.put(report.server, new Heard(report, now)) == null;
+    }
+
+    /**
+     * Closes the counts of a tick. Levels are still to be added to the report that it returns.
+     *
+     * @param baseline the fleet's usual arrivals a second
+     * @param ownBaseline this server's
+     */
+    Report tick(long now, double baseline, double ownBaseline) {
+        this.ownBaseline = ownBaseline;
+        ticks++;
+        wokeAt = now - tickedAt > UNHEARD_NANOS ? now : wokeAt;
+        tickedAt = now;
+        state = stateAt(now);
+        Report closed = own;
+        closed.server = self;
+        closed.state = state;
+        closed.uptimeNanos = now - startedAt;
+        own = new Report(populations);
+        counts = incoming;
+        counts.add(closed);
+        incoming = new Report(populations);
+
+        others = new Report(populations);
+        silent = state == State.SILENT;
+        resting = state == State.RESTING;
+        boolean leaving = state == State.LEAVING;
+        peers.values().removeIf(peer -> now - peer.at > LONGEST_SILENCE_NANOS);
+        for (Heard peer : peers.values()) {
+            leaving |= peer.report.state == State.LEAVING;
+            if (now - peer.at > UNHEARD_NANOS) {
+                silent |= peer.report.state != State.LEAVING;
+            } else {
+                others.add(peer.report);
+                silent |= peer.report.state == State.SILENT;
+                resting |= peer.report.state == State.RESTING;
+            }
+        }
+        // Where each server has too little traffic to see a short gap, the sum still shows it.
+        double expected = baseline * TICK_NANOS / 1e9;
+        silent |= !resting && expected > 2 * LEAST_MISSING && arrivals(closed) + arrivals(others) < expected / 3;
+        whole = !silent && !leaving;
+        return closed;
+    }
+
+    private static double arrivals(Report report) {
+        return report.total(Stat.FIRST) + report.total(Stat.LATE);
+    }
+}

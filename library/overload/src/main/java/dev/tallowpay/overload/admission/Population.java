@@ -1,0 +1,201 @@
+package dev.tallowpay.overload.admission;
+
+import java.time.Duration;
+
+/**
+ * The callers of one class of traffic who mark their attempts, or those who do not. Each of the two gets the slots that its
+ * own traffic earns, and is under the ceiling for its own reasons.
+ */
+final class Population {
+    /** A marked first attempt can only be a late copy. TCP sends its last after a 10 s cut within this time. */
+    private static final long COPIES_NANOS = Duration.ofSeconds(13).toNanos();
+
+    /** The patience of a caller who does not say, and so for how long it may retry. */
+    static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** An unmarked request may look new this often: its late copies come, and so do its retries. */
+    private static final double UNMARKED_COPIES = 3;
+
+    /** Silences that keep the ceiling on for longer are the callers' habit, and the usual rate is learned anew. */
+    private static final long LONGEST_CEILING_NANOS = Fleet.LONGEST_SILENCE_NANOS + PATIENCE_NANOS;
+
+    /** A refused read is back within this time, if it obeys its hint. */
+    private static final long READ_RETURNS_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** At a lower rate, all that a fault of 10 s leaves missing fits into a window's spare. */
+    private static final double LEAST_RATE = 18;
+
+    /** A report is saved each second, and the refusals of that second may fill this much more. */
+    private static final long UNSAVED_SLOTS_NANOS = Duration.ofSeconds(6).toNanos();
+
+    private static final double DEMAND_MEMORY_SECONDS = 0.5;
+
+    /** For this server's part of the traffic: how many requests it is measured over, and how many weigh as much as an equal part. */
+    private static final double PART_REQUESTS = 20_000;
+
+    private static final double PART_PRIOR = 50;
+
+    final int index;
+    private final Fleet fleet;
+    private final Baseline baseline = new Baseline();
+    private final MissingRequests missing;
+    private double demand;
+    private double ownRequests;
+    private double fleetRequests;
+    private boolean capped;
+    private long uncappedAt;
+    private long unrecognisedUntil;
+    private long returningUntil;
+    private long faultAt;
+
+    /** The time of this server's next free slot, and how many it gives a second. */
+    long nextSlotAt;
+
+    double slotsPerSecond;
+
+    Population(int index, boolean marked, Fleet fleet, long now) {
+        this.index = index;
+        this.fleet = fleet;
+        this.missing = marked
+                ? new MissingRequests(COPIES_NANOS, 1, now)
+                : new MissingRequests(PATIENCE_NANOS, UNMARKED_COPIES, now);
+        this.uncappedAt = now;
+        this.unrecognisedUntil = now;
+        this.returningUntil = now;
+        this.faultAt = now - Fleet.LONGEST_SILENCE_NANOS;
+        this.nextSlotAt = now;
+    }
+
+    void count(Stat stat, int amount) {
+        fleet.own().add(index, stat, amount);
+    }
+
+    /** Of the fleet, in first attempts a second. */
+    double baseline() {
+        return baseline.perSecond();
+    }
+
+    /** The part of that which has lasted some seconds. */
+    double steady() {
+        return baseline.steady();
+    }
+
+    /** This server's usual part of that. */
+    double part() {
+        return (ownRequests + PART_PRIOR) / (fleetRequests + PART_PRIOR * fleet.servers());
+    }
+
+    /** This server's first attempts a second, just now. */
+    double demand() {
+        return demand;
+    }
+
+    double fleetDemand() {
+        return demand + fleet.others().get(index, Stat.DEMAND);
+    }
+
+    /** Whether its first attempts may not all be what they seem, and so are under the ceiling. */
+    boolean capped() {
+        return capped;
+    }
+
+    /** Whether the ceiling will still be on then, unless the missing requests come first. */
+    boolean cappedAt(long then) {
+        return capped && then - missing.expiresAt() < 0;
+    }
+
+    /** A gap has just ended, and what it held up may follow at once. */
+    void gapEnded(long gapNanos, long now) {
+        double requests = steady() * part() * gapNanos / 1e9;
+        if (steady() >= LEAST_RATE && requests >= Fleet.LEAST_MISSING / 2) {
+            missing.atLeast(requests, now);
+            capped = true;
+        }
+    }
+
+    /**
+     * A caller who marks nothing will be known by its key, or else not at all. In the second case its return is kept under
+     * the ceiling, if a fault is the cause. Mere overload is not, or the ceiling would keep the fleet below its capacity.
+     */
+    void refusedUnmarked(boolean hasKey, Reason reason, long now) {
+        faultAt = reason.closesPath() || (capped && fleet.silent()) ? now : faultAt;
+        if (hasKey) {
+            returningUntil = now + PATIENCE_NANOS;
+        } else if (faultAt == now || (reason == Reason.RETRY_BUDGET && now - faultAt < Fleet.LONGEST_SILENCE_NANOS)) {
+            unrecognisedUntil = later(unrecognisedUntil, now + READ_RETURNS_NANOS);
+        }
+    }
+
+    /** Takes over from this server's last process, which made that report so long ago. */
+    void restore(Report last, long ageNanos, long now) {
+        join(last, now);
+        long silence = ageNanos + (last.get(index, Stat.CEILING) > 0 ? COPIES_NANOS : 0);
+        missing.atLeast(baseline() * silence / 1e9, now);
+        long bookedAhead = (long) (last.get(index, Stat.BOOKED_AHEAD) * 1e9);
+        nextSlotAt = now - ageNanos + (bookedAhead > 0 ? bookedAhead + UNSAVED_SLOTS_NANOS : 0);
+    }
+
+    /** Learns what happened before this process started. The keys that were refused then are unknown here. */
+    void join(Report elder, long now) {
+        baseline.adopt(elder.get(index, Stat.BASELINE));
+        if (elder.get(index, Stat.RETURNING) > 0) {
+            unrecognisedUntil = now + PATIENCE_NANOS;
+        }
+    }
+
+    /** Another server has been there all along, and knows better what is missing. */
+    void dropMissing(long now) {
+        missing.clear(now);
+    }
+
+    /** Learns from a tick, and adds its levels to this server's report of it. */
+    void tick(long now, double seconds, Report own) {
+        Report counts = fleet.counts();
+        double first = counts.get(index, Stat.FIRST);
+        double late = counts.get(index, Stat.LATE);
+        missing.tick(now, baseline() * seconds, first, late, fleet.silent());
+        if (fleet.resting()) {
+            missing.excuse(now);
+        }
+        if (now - uncappedAt > LONGEST_CEILING_NANOS) {
+            baseline.forget();
+            missing.clear(now);
+        }
+        boolean wanted = steady() >= LEAST_RATE && (missing.expected(now) || now - unrecognisedUntil < 0);
+        capped = baseline() > 0 && (wanted || fleet.others().get(index, Stat.CEILING) > 0);
+        uncappedAt = capped ? uncappedAt : now;
+        baseline.tick(seconds, first + late, counts.get(index, Stat.REFUSED), capped);
+
+        double ownFirst = own.get(index, Stat.FIRST);
+        demand += (ownFirst / seconds - demand) * Math.min(1, seconds / DEMAND_MEMORY_SECONDS);
+        if (!capped && fleet.whole()) {
+            double kept = Math.max(0, 1 - first / PART_REQUESTS);
+            ownRequests = kept * ownRequests + ownFirst;
+            fleetRequests = kept * fleetRequests + first;
+        }
+
+        own.add(index, Stat.DEMAND, demand);
+        own.add(index, Stat.BASELINE, baseline());
+        own.add(index, Stat.BOOKED_AHEAD, bookedAheadNanos(now) / 1e9);
+        own.add(index, Stat.SLOTS, ownSlots(now));
+        own.add(index, Stat.CEILING, wanted ? 1 : 0);
+        own.add(index, Stat.RETURNING, now - returningUntil < 0 ? 1 : 0);
+    }
+
+    long bookedAheadNanos(long now) {
+        return Math.max(0, nextSlotAt - now);
+    }
+
+    /** How many callers in the whole fleet hold a slot that is still to come. */
+    double slots(long now) {
+        return ownSlots(now) + fleet.others().get(index, Stat.SLOTS);
+    }
+
+    private double ownSlots(long now) {
+        return slotsPerSecond * bookedAheadNanos(now) / 1e9;
+    }
+
+    private static long later(long one, long other) {
+        return one - other > 0 ? one : other;
+    }
+}

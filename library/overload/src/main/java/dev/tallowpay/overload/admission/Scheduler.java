@@ -1,0 +1,162 @@
+package dev.tallowpay.overload.admission;
+
+import dev.tallowpay.overload.Arrival;
+import dev.tallowpay.overload.Hint;
+import dev.tallowpay.overload.admission.Attempt.Origin;
+import dev.tallowpay.overload.admission.SpareAccount.Payment;
+import java.time.Duration;
+
+/**
+ * Decides, for one class of traffic, whether an attempt is sent, waits or is refused. It decides on arrival, so that a
+ * refusal is quick. Those who wait go in this order: closes, other retries, first attempts under the ceiling, and those
+ * who wait for their path.
+ */
+final class Scheduler {
+    /** After this long a refusal is no quick one, so an attempt that meets one waits instead. */
+    private static final long QUICK_NANOS = Duration.ofMillis(80).toNanos();
+
+    final TrafficClass traffic;
+    final Backlog backlog;
+    private final SpareAccount spare;
+    private final Lines lines;
+    private boolean pumping;
+
+    Scheduler(TrafficClass traffic, Backlog backlog) {
+        this.traffic = traffic;
+        this.backlog = backlog;
+        this.spare = traffic.spare();
+        this.lines = new Lines(spare);
+    }
+
+    boolean hasWaiting() {
+        return !(lines.isEmpty() && backlog.isEmpty());
+    }
+
+    void submit(Job job, AttemptKind kind, long now) {
+        var attempt = new Attempt(job, kind, this);
+        count(attempt.arrival, kind, now);
+        if (attempt.deadline().expiredAt(now)) {
+            attempt.refuse(Reason.EXPIRED);
+        } else if (kind == AttemptKind.BOOKED && traffic.bookings().returnsFree(attempt.arrival)) {
+            attempt.send(Origin.ARRIVAL, Payment.FIRST_ATTEMPT, now);
+        } else if (!job.canWait()) {
+            sendOrRefuse(attempt, now);
+        } else if (backlog.takes(attempt, now)) {
+            if (kind == AttemptKind.FIRST) {
+                backlog.payForOldest(attempt.path, attempt.population, lines.heldRoom(), now);
+            }
+        } else if (kind == AttemptKind.FIRST) {
+            admitFirst(attempt, now);
+        } else {
+            admitOwed(attempt, now);
+        }
+        pump(now);
+    }
+
+    /** For an attempt that cannot wait, and that its path would refuse. */
+    Hint turnAway(Arrival arrival, AttemptKind kind, Reason reason, long now) {
+        count(arrival, kind, now);
+        Path path = backlog.pathOf(arrival);
+        if (reason.closesPath()) {
+            path.foundClosed(now);
+        }
+        Hint hint = traffic.bookings().seeOff(arrival, kind, reason, traffic, path.down(now));
+        pump(now);
+        return hint;
+    }
+
+    private void count(Arrival arrival, AttemptKind kind, long now) {
+        Population population = traffic.populationOf(arrival);
+        if (kind == AttemptKind.FIRST) {
+            population.count(Stat.FIRST, 1);
+            spare.earn(population, hasWaiting(), now - arrival.arrivedAt(), now);
+        } else if (kind == AttemptKind.LATE) {
+            population.count(Stat.LATE, 1);
+        }
+    }
+
+    private void sendOrRefuse(Attempt attempt, long now) {
+        Payment payment = spare.payAtOnce(attempt.kind, attempt.population, now);
+        if (payment == Payment.NONE) {
+            attempt.refuse(Reason.RETRY_BUDGET);
+        } else {
+            attempt.send(Origin.ARRIVAL, payment, now);
+        }
+    }
+
+    private void admitFirst(Attempt attempt, long now) {
+        if (lines.changesPlaces(attempt, now)) {
+            return;
+        }
+        boolean othersFirst = attempt.population.capped() && !lines.isEmpty();
+        Payment payment = othersFirst ? Payment.NONE : spare.payFirst(attempt.population, now);
+        if (payment != Payment.NONE) {
+            attempt.send(Origin.ARRIVAL, payment, now);
+        } else if (attempt.path.closed(now)) {
+            backlog.queueOrRefuse(attempt, Reason.STALLED, now);
+        } else if (!lines.holds(attempt, now)) {
+            backlog.queueOrRefuse(attempt, Reason.RETRY_BUDGET, now);
+        }
+    }
+
+    private void admitOwed(Attempt attempt, long now) {
+        if (attempt.path.closed(now)) {
+            backlog.queueOrRefuse(attempt, Reason.STALLED, now);
+        } else if (lines.takes(attempt, now)) {
+            return;
+        } else if (attempt.kind == AttemptKind.LATE) {
+            backlog.queueOrRefuse(attempt, Reason.OVERLOADED, now);
+        } else {
+            attempt.refuse(Reason.RETRY_BUDGET);
+        }
+    }
+
+    /** A send did nothing. Each request is retried at one layer: here if it waits, and otherwise by its caller. */
+    void refused(Attempt attempt, Reason reason, boolean sentOn) {
+        long now = traffic.clock().nanos();
+        if (reason.closesPath()) {
+            attempt.path.foundClosed(now);
+            if (!sentOn) {
+                spare.refund(attempt.payment);
+            }
+        }
+        boolean late = now - attempt.arrivedAt() > QUICK_NANOS;
+        boolean ownTrouble = sentOn && !reason.closesPath() && attempt.origin != Origin.TRIAL;
+        // A request that is always refused would take every send that the others earn.
+        if (reason == Reason.EXPIRED || !attempt.job.canWait() || (ownTrouble && attempt.bounced)) {
+            attempt.refuse(reason);
+        } else if (attempt.queued() || (late && attempt.origin == Origin.LINE)) {
+            attempt.bounced |= ownTrouble;
+            backlog.putBack(attempt, sentOn);
+        } else if (reason.closesPath() || (late && sentOn)) {
+            backlog.queueOrRefuse(attempt, reason, now);
+        } else {
+            attempt.refuse(reason);
+        }
+    }
+
+    /** Sends all who wait and can be paid for. */
+    void pump(long now) {
+        // A send or a refusal may bring the next attempt before it returns.
+        if (pumping || !hasWaiting()) {
+            return;
+        }
+        pumping = true;
+        try {
+            boolean noRetries = lines.sendRetries(now);
+            if (lines.sendHeld(noRetries, now)) {
+                backlog.send(noRetries, now);
+            }
+        } finally {
+            pumping = false;
+        }
+    }
+
+    void tick(long now, double seconds, Report own, boolean deserted) {
+        traffic.marked().tick(now, seconds, own);
+        traffic.unmarked().tick(now, seconds, own);
+        spare.tick(now);
+        lines.expire(now + Fleet.TICK_NANOS);
+        backlog.tick(now + Fleet.TICK_NANOS, deserted && spare.unfunded());
+    }
+}

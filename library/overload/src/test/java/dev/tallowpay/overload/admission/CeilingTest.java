@@ -1,0 +1,97 @@
+package dev.tallowpay.overload.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.overload.admission.Server.Caller;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests that look new after a silence. Traffic is 2,000 a second, and stops at 10 s. */
+class CeilingTest {
+    private static final Consumer<Caller> UNMARKED = caller -> caller.marked = false;
+
+    private final Server server = new Server();
+
+    @ParameterizedTest
+    @CsvSource({"false,true", "false,false", "true,true"})
+    void unseenRetriesStayUnderTheBoundAndTheUsualRateIsServed(boolean restarts, boolean canWait) {
+        Consumer<Caller> manner = UNMARKED.andThen(caller -> caller.canWait = canWait);
+        server.traffic(2000, 0, 10_000, manner);
+        server.at(14_000, restarts ? server::restart : () -> {});
+        server.traffic(2000, 14_000, 40_000, manner);
+        server.traffic(1000, 14_000, 22_000, manner);
+        server.runUntil(40_000);
+
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
+        assertThat(server.served(15_000, 25_000)).isGreaterThan(20_000);
+    }
+
+    @Test
+    void aBunchAtTheEndOfAShortDelayIsDelayedAndNotRefused() {
+        server.traffic(2000, 0, 10_000, caller -> {});
+        List<Caller> later = server.traffic(2000, 10_240, 20_000, caller -> {});
+        List<Caller> bunch = server.traffic(48_000, 15_000, 15_010, caller -> {});
+        server.runUntil(21_000);
+
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
+        assertThat(bunch).allMatch(Caller::servedFirstTime);
+        assertThat(later).allMatch(Caller::servedFirstTime);
+    }
+
+    @Test
+    void itEndsOnceTheMissingRequestsHaveCome() {
+        server.traffic(2000, 0, 10_000, caller -> {});
+        server.traffic(400_000, 12_000, 12_010, caller -> caller.unreadMillis = 1_000);
+        server.traffic(2000, 12_000, 15_000, caller -> {});
+        List<Caller> growth = server.traffic(3000, 15_000, 20_000, caller -> {});
+        server.runUntil(21_000);
+
+        assertThat(growth).allMatch(Caller::servedFirstTime);
+    }
+
+    @Test
+    void callersWhoRestOnALinkThatIsAliveMayThenHurry() {
+        server.traffic(2000, 0, 10_000, UNMARKED);
+        for (int millis = 10_050; millis < 12_000; millis += 250) {
+            server.at(millis, () -> server.controller.linkAlive(server.nanos()));
+        }
+        List<Caller> hurry = server.traffic(8000, 12_000, 15_000, UNMARKED);
+        server.runUntil(15_000);
+
+        assertThat(hurry).allMatch(caller -> caller.servedFirstTime() && caller.waitedMillis() == 0);
+    }
+
+    @Test
+    void aClassThatWasIdleIsNotHeld() {
+        server.traffic(2000, 0, 10_000, UNMARKED);
+        List<Caller> reads = server.traffic(4000, 12_000, 15_000, UNMARKED.andThen(caller -> caller.kind = 1));
+        server.runUntil(15_000);
+
+        assertThat(reads).allMatch(Caller::servedFirstTime);
+    }
+
+    @Test
+    void aBatchIsNoUsualRate() {
+        server.traffic(2000, 10_000, 12_000, UNMARKED);
+        List<Caller> next = server.traffic(8000, 14_000, 15_000, UNMARKED);
+        server.runUntil(15_000);
+
+        assertThat(next).allMatch(Caller::servedFirstTime);
+    }
+
+    @Test
+    void readsThatLookLikeTheirOwnRetriesStayUnderTheBound() {
+        server.traffic(2000, 0, 30_000, UNMARKED.andThen(caller -> {
+            caller.keyed = false;
+            caller.returnsMillis = 1000;
+        }));
+        server.stall(10_000, 14_000);
+        server.runUntil(30_000);
+
+        assertThat(server.busiestSecond()).isLessThanOrEqualTo(2400);
+        assertThat(server.served(15_000, 25_000)).isGreaterThan(20_000);
+    }
+}

@@ -18,5 +18,5 @@ The tester's script judged both kinds of answer. It now judges the checkouts, an
 
 **Limit.** Two processes' clocks differ if the machine was suspended between their starts. They then do not tell each other.
 
-**A flaw in the scripts.** A second tester found that their shim cannot hold back the boot clock, which `BootClock` looks up past it. On a busy machine a node can therefore take the pause for a suspension, and pass for that reason.
-Nor does anything fail if the quotes' 150 ms grow again.
+**A flaw in the scripts.** A second tester found that their shim could not hold back the boot clock, so a node could take the pause for a suspension, and pass for that reason. [It now can](record-paused-host-quotes-old-price.md).
+Nothing fails if the quotes' 150 ms grow again.

@@ -27,6 +27,6 @@ Any other end is `unknown`, booked like any other, so its retry is paid from the
 | 16 callers, p50 ms | 9.8, 9.9, 10.5 | 21.8, 20.2, 23.3 |
 | 16 callers, top-ups a second | 1,328, 1,326, 1,255 | 647, 685, 599 |
 
-**Tests.** `TopUpTest` has stalls, moves of either party, lost messages and dying ledgers. `AwaitedCreditTest` has the bound and the operator's route. The outside audit now requires every read and checkout after a 201 to see the credit.
+**Tests.** `TopUpTest` has stalls, moves of either party, lost messages and dying ledgers. `AwaitedCreditTest` has the bound and the operator's route. The drills' checker and the outside audit now require every read and checkout after a 201 to see the credit.
 
 **Limits.** A replay needs the shopper's shard, however old it is. A top-up of 0.4.0 has no reference, so its replay does not wait. If `accept-loss` gives up a credit, its replay stays `unknown`.

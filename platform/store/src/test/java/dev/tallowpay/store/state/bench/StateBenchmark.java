@@ -1,9 +1,12 @@
 package dev.tallowpay.store.state.bench;
 
+import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.store.api.Ops;
 import dev.tallowpay.store.api.Receipt;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.format.FormatGate;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateMachine;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +32,7 @@ public final class StateBenchmark {
 
     private static final int ENTRY = 100;
     private static final int REPLAYED = 160_000;
+    private static final int GATE_ROUNDS = 10_000;
     private static final int REPORTS = 10;
 
     /** In these the code is still being compiled. */
@@ -52,6 +57,8 @@ public final class StateBenchmark {
         StateBenchmark benchmark = new StateBenchmark(folder, Integer.parseInt(args[3]));
         benchmark.fill(args[1].equals("cart"), Long.parseLong(args[2]) / ROUND / REPORTS);
         benchmark.timeReads();
+        benchmark.timeGate(args[1].equals("cart"));
+        benchmark.timeScan();
         benchmark.restart(args[1].equals("cart"));
     }
 
@@ -128,6 +135,40 @@ public final class StateBenchmark {
         index++;
         state.apply(index, 1, index, commands, true);
         longestCallNanos = Math.max(longestCallNanos, System.nanoTime() - start);
+    }
+
+    /** The leader's loop pays this for each command, and so does every applying thread. */
+    private void timeGate(boolean carts) {
+        List<byte[]> commands = Stream.generate(carts ? traffic::cartEdit : traffic::checkout)
+                .limit(ROUND)
+                .map(StoreRequest::toByteArray)
+                .toList();
+        Batch stamped = Batch.newBuilder().setFormat(state.format()).build();
+        long start = threadNanos();
+        for (int round = 0; round < GATE_ROUNDS; round++) {
+            FormatGate.requireKnown(KnownCommands.OF_THIS_BUILD, index, stamped, commands);
+        }
+        System.out.printf(
+                Locale.ROOT, "checking a command's format: %d ns%n", (threadNanos() - start) / GATE_ROUNDS / ROUND);
+    }
+
+    private void timeScan() {
+        long start = System.nanoTime();
+        long inCall;
+        do {
+            long before = System.nanoTime();
+            state.beginScan();
+            inCall = System.nanoTime() - before;
+            LockSupport.parkNanos(10_000_000);
+        } while (state.report().getMissed());
+        while (state.report().getScanning()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "a scan: %.1f ms of the applying thread, and %.1f s in all%n",
+                inCall / 1e6,
+                (System.nanoTime() - start) / 1e9);
     }
 
     private void timeReads() throws IOException {

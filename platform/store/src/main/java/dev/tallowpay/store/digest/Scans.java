@@ -1,5 +1,7 @@
 package dev.tallowpay.store.digest;
 
+import dev.tallowpay.rpc.BackgroundThreads;
+import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.digest.wire.Digest;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.format.UnknownFormatException;
@@ -40,6 +42,7 @@ public final class Scans implements AutoCloseable {
         missed = false;
         unfinished.incrementAndGet();
         thread.execute(() -> {
+            BackgroundThreads.confineCaller(Tier.STORE);
             try (Scan held = scan.join()) {
                 latest = held.run(pace);
             } catch (CancellationException e) {

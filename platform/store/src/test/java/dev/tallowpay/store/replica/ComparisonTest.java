@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.UnknownFieldSet;
 import dev.tallowpay.store.api.StoreRequest;
 import dev.tallowpay.store.state.Plants;
+import dev.tallowpay.store.state.SavedState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -64,8 +66,11 @@ class ComparisonTest {
         eventually().until(() -> replica(0).status("damaged").equals(false));
         compareUntil(() -> !replica(0).status("compared").equals(0L));
         assertThat(replica(0).gauge("tallowpay_store_outvoted")).isOne();
-        assertThat(shard.dataDir(replica(0).self()).resolve("outvoted/first/CURRENT"))
-                .exists();
+        List<Long> keptBalances = new ArrayList<>();
+        try (SavedState kept = SavedState.open(shard.dataDir(replica(0).self()).resolve("outvoted/first"), 0, 1)) {
+            kept.balances(List.of(), (_, balance) -> keptBalances.add(balance));
+        }
+        assertThat(keptBalances).containsExactly(2L);
         shard.others(replica(0)).forEach(other -> assertThat(other.status()).doesNotContainKey("outvoted"));
         assertThat(shard.ask(increment("k0")).getDecision().getReplayed()).isTrue();
     }

@@ -21,6 +21,8 @@ class LaterFormatTest {
             replica.state().enterFormat(0);
             replica.applyEntry(List.of());
             replica.state().checkpoint(dir.resolve("checkpoint"));
+            assertThatThrownBy(() -> replica.state().indexOf(dir.resolve("checkpoint")))
+                    .hasCauseInstanceOf(UnknownFormatException.class);
         }
 
         assertThatThrownBy(() -> new Replica(dir.resolve("state"), 0, 1).close())

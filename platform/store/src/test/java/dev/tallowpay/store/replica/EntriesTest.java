@@ -1,0 +1,69 @@
+package dev.tallowpay.store.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.raft.wire.Batch;
+import dev.tallowpay.raft.wire.Entry;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.folder.DataFolder;
+import dev.tallowpay.store.folder.Seat;
+import dev.tallowpay.store.format.UnknownFormatException;
+import dev.tallowpay.store.state.RocksStateMachine;
+import dev.tallowpay.store.state.StateMachine;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EntriesTest {
+    /** Field 40 of a request, and empty. */
+    private static final ByteString UNKNOWN_COMMAND = ByteString.fromHex("c20200");
+
+    private final StateMachine state;
+    private final Custody custody;
+
+    EntriesTest(@TempDir Path dir) throws IOException {
+        state = RocksStateMachine.open(dir, 0, 1, new PrometheusRegistry());
+        custody = new Custody(new DataFolder(dir, Seat.of(1, 0)));
+    }
+
+    @AfterEach
+    void close() {
+        state.close();
+    }
+
+    @Test
+    void nothingOfAnEntryIsAppliedIfItsLeaderKnewMore() {
+        assertThatThrownBy(() -> apply(4, TestShard.increment("other").toByteString()))
+                .isInstanceOf(UnknownFormatException.class)
+                .hasMessageContaining("entry 1 of the log is in format 4");
+        assertThatThrownBy(() -> apply(3, UNKNOWN_COMMAND))
+                .isInstanceOf(UnknownFormatException.class)
+                .hasMessageContaining("field 40 of StoreRequest");
+
+        assertThat(state.appliedIndex()).isZero();
+        assertThat(state.format()).isEqualTo(3);
+    }
+
+    @Test
+    void whatALeaderOfAnEarlierBuildLetThroughStopsNobody() throws IOException {
+        assertThat(StoreResponse.parseFrom(apply(0, UNKNOWN_COMMAND).getLast()).hasInvalid())
+                .isTrue();
+    }
+
+    private List<byte[]> apply(int format, ByteString lastCommand) {
+        Batch batch = Batch.newBuilder()
+                .setFormat(format)
+                .addAllCommands(List.of(TestShard.increment("k").toByteString(), lastCommand))
+                .addAllDeadlineMicros(List.of(1L, 1L))
+                .build();
+        Entry entry =
+                Entry.newBuilder().setTerm(1).setPayload(batch.toByteString()).build();
+        return Entries.apply(state, custody, 1, entry, batch, true);
+    }
+}

@@ -89,13 +89,7 @@ final class HarnessAssembly implements Assembly {
         // A watermark that outlasted the process would stop the shard before the checker could read what it lacks.
         Path forgotten = dataDir.resolve("watermark-" + ProcessHandle.current().pid());
         return settings.policy() == PolicyName.BROKEN_ACK_BEFORE_SYNC
-                ? new StoreSettings(
-                        dataDir,
-                        forgotten,
-                        new UnsyncedDisk(),
-                        product.witnesses(),
-                        product.priority(),
-                        product.patience())
+                ? new StoreSettings(dataDir, forgotten, new UnsyncedDisk(), product.priority(), product.patience())
                 : product;
     }
 

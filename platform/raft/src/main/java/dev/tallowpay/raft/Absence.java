@@ -5,7 +5,7 @@ package dev.tallowpay.raft;
  * change of leader. It decides only when a vote-out is tried.
  */
 final class Absence {
-    private int voter = Holders.NOBODY;
+    private int voter = Ballot.NOBODY;
     private long millis;
 
     void note(int silentVoter, long silentMillis) {
@@ -13,8 +13,8 @@ final class Absence {
         millis = silentMillis;
     }
 
-    void heard(int holder) {
-        if (holder == voter) {
+    void heard(int replica) {
+        if (replica == voter) {
             millis = 0;
         }
     }
@@ -23,7 +23,7 @@ final class Absence {
         return voter;
     }
 
-    long millisOf(int holder) {
-        return holder == voter ? millis : 0;
+    long millisOf(int replica) {
+        return replica == voter ? millis : 0;
     }
 }

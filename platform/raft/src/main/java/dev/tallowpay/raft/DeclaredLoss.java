@@ -2,50 +2,57 @@ package dev.tallowpay.raft;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * An operator's word that the earlier holders of one seat are gone. It stands in for what no replica can know: that
- * the survivors' disks are not old. So it is never stored, and holds for this run only.
+ * An operator's word that some replicas are gone. It stands in for what no replica can know: that the survivors' disks
+ * are not old. So it is never stored, and holds for this run only.
  */
 final class DeclaredLoss {
     private final int self;
-    private int successor = Holders.NOBODY;
+    private final Host host;
+    private IntPredicate lost = _ -> false;
 
-    DeclaredLoss(int self) {
+    DeclaredLoss(int self, Host host) {
         this.self = self;
+        this.host = host;
     }
 
     /** Replaces any earlier word. A replica that hears of its own loss waits to be swapped out like any other. */
-    void declare(int newHolder) {
-        successor = Holders.precedes(self, newHolder) ? Holders.NOBODY : newHolder;
+    void declare(IntPredicate replicas) {
+        lost = replicas.test(self) ? _ -> false : replicas;
     }
 
-    boolean covers(int holder) {
-        return Holders.precedes(holder, successor);
+    boolean covers(int replica) {
+        return lost.test(replica);
     }
 
-    /** Whether the group can do without this member. It can never do without two. */
-    boolean excuses(int holder, Membership membership) {
-        return lostOf(membership).equals(List.of(holder));
+    /** Whether the group can do without this member. It cannot if the lost ones may have committed something alone. */
+    boolean excuses(int replica, Membership membership) {
+        return covers(replica) && membership.quorum().intersectedBy(lost.negate());
     }
 
     /**
-     * The membership by which this replica and a peer would elect a leader, who then opens its term with it. Two voters of
-     * three are a quorum as they are. The survivor of a pair holds all that the pair committed, so any replica will do as
-     * its new partner. But a witness may have gained a vote and gone on with the lost one, so then it must be that.
+     * The membership by which this replica and a peer would elect a leader, who then opens its term with it. Survivors that
+     * are a quorum need no other. The survivor of two voters holds all that they committed, so any replica will do as its
+     * new partner. But a pending one may have gained a vote and gone on with the lost one, so then it must be that.
      */
     Membership applyTo(Membership membership, int peer) {
-        List<Integer> lost = lostOf(membership);
-        if (!membership.isPair() || lost.size() != 1 || !membership.votes(lost.getFirst())) {
+        List<Integer> gone = membership.members().stream().filter(this::covers).toList();
+        if (gone.size() != 1 || membership.voters().size() != 2 || !membership.votes(gone.getFirst())) {
             return membership;
         }
-        if (membership.hasWitness()) {
-            return membership.withVoter(membership.witness()).withWitness(lost.getFirst());
+        Placement placement = host.placement();
+        if (membership.joint()) {
+            return membership.withVoter(membership.pending(), placement).withPending(gone.getFirst());
         }
         int partner = membership.votes(self) ? peer : self;
-        return membership.votes(partner) || membership.fences(partner) || covers(partner)
+        return membership.votes(partner) || membership.fences(partner, placement) || covers(partner)
                 ? membership
-                : membership.withVoter(partner).withWitness(lost.getFirst()).withoutWitness();
+                : membership
+                        .withVoter(partner, placement)
+                        .withPending(gone.getFirst())
+                        .withoutPending();
     }
 
     /** The same, with the first of these peers that makes a difference. */
@@ -55,9 +62,5 @@ final class DeclaredLoss {
                 .filter(changed -> !changed.equals(membership))
                 .findFirst()
                 .orElse(membership);
-    }
-
-    private List<Integer> lostOf(Membership membership) {
-        return membership.members().stream().filter(this::covers).toList();
     }
 }

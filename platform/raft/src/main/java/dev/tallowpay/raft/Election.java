@@ -3,17 +3,21 @@ package dev.tallowpay.raft;
 import dev.tallowpay.raft.wire.Canvass;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.raft.wire.Vote;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
  * Standing for election and voting. A replica raises the term only after a pre-vote says it could win, so
- * one that was cut off does not disturb the others when it returns. One other voter's vote wins.
+ * one that was cut off does not disturb the others when it returns.
  */
 final class Election {
     /** Silence after which the first in line stands: a tick and a 200 ms pause, with room to spare. */
     private static final long TIMEOUT_MILLIS = 400;
 
-    /** How much longer the second in line waits, so that votes are seldom split. */
+    /** How much longer the others wait, so that votes are seldom split. */
     private static final long STAGGER_MILLIS = 100;
 
     /** A replica that has heard from a leader this recently helps nobody to replace it. */
@@ -25,8 +29,14 @@ final class Election {
     private final Member member;
     private final RaftLog log;
     private final Rejoin rejoin;
+    private final LongConsumer enterTerm;
     private final RandomGenerator random;
     private final int self;
+
+    /** The peers that have granted them in the current term. */
+    private final Set<Integer> preVotes = new TreeSet<>();
+
+    private final Set<Integer> votes = new TreeSet<>();
 
     private long loyalUntil;
     private long standAt;
@@ -36,7 +46,8 @@ final class Election {
     /** A message that depends on the ballot, held until the ballot is durable. */
     private Runnable onceDurable = Election::nothing;
 
-    Election(Member member, Rejoin rejoin, RandomGenerator random) {
+    Election(Member member, Rejoin rejoin, LongConsumer enterTerm, RandomGenerator random) {
+        this.enterTerm = enterTerm;
         this.member = member;
         this.rejoin = rejoin;
         this.random = random;
@@ -47,7 +58,7 @@ final class Election {
 
     /** Gives the preferred replica a head start in a group that is starting. */
     void holdBack() {
-        standAt = member.clock().millis() + (Holders.seat(self) == member.host().preferredSeat() ? 0 : TIMEOUT_MILLIS);
+        standAt = member.clock().millis() + (member.rank(self) == 0 ? 0 : TIMEOUT_MILLIS);
     }
 
     boolean heardLeaderLately() {
@@ -56,7 +67,9 @@ final class Election {
 
     /** Whether this replica stands in the current term. A log that has reached the term shows that it is decided. */
     boolean candidate() {
-        return log.ballot().votedFor() == self && log.last().term() < log.term();
+        return rejoin.informed()
+                && log.ballot().votedFor() == self
+                && log.last().term() < log.term();
     }
 
     void heardLeader(int leader) {
@@ -66,9 +79,8 @@ final class Election {
 
     /** Leaves the field to another replica for one timeout. */
     void waitFor(int leader) {
-        int preferred = member.host().preferredSeat();
-        int firstInLine = Holders.seat(leader) == preferred ? (preferred + 1) % RaftConfig.REPLICAS : preferred;
-        standAt = member.clock().millis() + TIMEOUT_MILLIS + (Holders.seat(self) == firstInLine ? 0 : STAGGER_MILLIS);
+        int firstInLine = member.rank(leader) == 0 ? 1 : 0;
+        standAt = member.clock().millis() + TIMEOUT_MILLIS + (member.rank(self) == firstInLine ? 0 : STAGGER_MILLIS);
         preVoting &= invited;
     }
 
@@ -76,6 +88,7 @@ final class Election {
         log.save(new Ballot(term, Ballot.NOBODY));
         onceDurable = Election::nothing;
         preVoting = false;
+        votes.clear();
         loyalUntil = 0;
         retrySoon();
     }
@@ -88,11 +101,17 @@ final class Election {
 
     /** Starts a pre-vote. On a slow disk the last election is left to finish first. */
     void stand(boolean byInvitation) {
-        if (rejoin.caughtUp() && log.ballotDurable() && !member.electors().isEmpty()) {
+        if (rejoin.caughtUp()
+                && log.ballotDurable()
+                && member.electedBy(Set.copyOf(member.electors())).isPresent()) {
+            if (!preVoting) {
+                preVotes.clear();
+            }
             preVoting = true;
             invited = byInvitation;
             retrySoon();
             canvass(Canvass.newBuilder().setPreVote(true).setInvited(invited));
+            countPreVotes();
         }
     }
 
@@ -103,7 +122,7 @@ final class Election {
         }
         Position theirs = new Position(canvass.getLastIndex(), canvass.getLastTerm());
         // Two equals that granted each other's pre-votes would split the real vote, on slow links for ever.
-        boolean rival = preVoting && theirs.equals(log.last()) && goesBefore(from);
+        boolean rival = preVoting && theirs.equals(log.last()) && goesBefore(from, canvass);
         if (canvass.getPreVote() && (rival || !theirs.covers(log.last()))) {
             // It agrees that the leader is gone, and this replica is the one that can win.
             stand(canvass.getInvited());
@@ -126,24 +145,34 @@ final class Election {
         }
     }
 
-    /** Returns whether this replica has won the current term. */
-    boolean onVote(int from, Vote vote) {
-        if (vote.getIncarnation() != member.incarnation() || !member.quorumWith(from)) {
-            return false;
+    void onVote(int from, Vote vote) {
+        if (vote.getIncarnation() != member.incarnation()) {
+            return;
         }
-        if (!vote.getPreVote()) {
-            preVoting &= !candidate();
-            return candidate();
+        if (vote.getPreVote()) {
+            preVotes.add(from);
+            countPreVotes();
+        } else {
+            votes.add(from);
         }
-        if (preVoting) {
-            enter(log.term() + 1);
+    }
+
+    private void countPreVotes() {
+        if (preVoting && member.electedBy(preVotes).isPresent()) {
+            enterTerm.accept(log.term() + 1);
             log.save(new Ballot(log.term(), self));
             onceDurable = () -> {
                 retrySoon();
                 canvass(Canvass.newBuilder());
             };
         }
-        return false;
+    }
+
+    /** If this replica has won the current term and has yet to open it, the membership by which it did. */
+    Optional<Membership> victory() {
+        Optional<Membership> won = candidate() && log.ballotDurable() ? member.electedBy(votes) : Optional.empty();
+        preVoting &= won.isEmpty();
+        return won;
     }
 
     void flush() {
@@ -155,17 +184,16 @@ final class Election {
     }
 
     private void canvass(Canvass.Builder canvass) {
+        canvass.setRank(member.rank(self));
         canvass.setLastIndex(log.last().index()).setLastTerm(log.last().term()).setIncarnation(member.incarnation());
         member.electors()
                 .forEach(elector -> member.send(elector, Message.newBuilder().setCanvass(canvass)));
     }
 
-    private boolean goesBefore(int rival) {
-        return rank(self) != rank(rival) ? rank(self) < rank(rival) : self > rival;
-    }
-
-    private int rank(int replica) {
-        return Math.floorMod(replica - member.host().preferredSeat(), RaftConfig.REPLICAS);
+    /** Each goes by the rank that the other claims. Hosts that disagree would otherwise both go first, for ever. */
+    private boolean goesBefore(int rival, Canvass canvass) {
+        int theirs = canvass.hasRank() ? canvass.getRank() : member.rank(rival);
+        return member.rank(self) != theirs ? member.rank(self) < theirs : self > rival;
     }
 
     private void retrySoon() {

@@ -3,8 +3,12 @@ package dev.tallowpay.raft;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Everybody whom a leader feeds: the other members, and as learners, whoever else its host knows of. */
@@ -12,21 +16,27 @@ final class Followers {
     private final Member member;
     private final Map<Integer, FollowerProgress> feeds = new TreeMap<>();
 
+    private Quorum quorum;
+    private Quorum majorityOfVoters;
     private List<FollowerProgress> voters = List.of();
     private List<FollowerProgress> others = List.of();
 
     Followers(Member member) {
         this.member = member;
+        quorum = member.log().membership().quorum();
+        majorityOfVoters = quorum;
     }
 
     /** Call after a change of membership, and now and then for the host's news. */
     void update() {
         Membership membership = member.log().membership();
+        quorum = membership.quorum();
+        majorityOfVoters = membership.majorityOfVoters();
         TreeSet<Integer> wanted = new TreeSet<>(member.host().peers());
         wanted.addAll(membership.members());
         wanted.remove(member.config().self());
         feeds.keySet().retainAll(wanted);
-        wanted.forEach(holder -> feeds.computeIfAbsent(holder, _ -> new FollowerProgress(member, holder)));
+        wanted.forEach(replica -> feeds.computeIfAbsent(replica, _ -> new FollowerProgress(member, replica)));
         voters =
                 all().stream().filter(feed -> membership.votes(feed.follower())).toList();
         others = all().stream().filter(feed -> !voters.contains(feed)).toList();
@@ -36,32 +46,52 @@ final class Followers {
         return feeds.values();
     }
 
-    /** One or two. */
     List<FollowerProgress> voters() {
         return voters;
     }
 
-    /** The witness and the learners. */
+    /** The pending replica and the learners. */
     List<FollowerProgress> others() {
         return others;
     }
 
     @Nullable
-    FollowerProgress get(int holder) {
-        return feeds.get(holder);
+    FollowerProgress get(int replica) {
+        return feeds.get(replica);
+    }
+
+    /** The highest value that a quorum has reached, of the leader and its followers. */
+    long onQuorum(long own, ToLongFunction<FollowerProgress> theirs) {
+        return quorum.highest(valueOf(own, theirs));
+    }
+
+    /** Whether these followers would be a quorum with the leader, or without it if it is not {@code included}. */
+    boolean reach(Quorum wanted, boolean included, Predicate<FollowerProgress> these) {
+        return wanted.reachedBy(id -> id == member.config().self() ? included : these.test(feedOf(id)));
+    }
+
+    private IntToLongFunction valueOf(long own, ToLongFunction<FollowerProgress> theirs) {
+        return id -> id == member.config().self() ? own : theirs.applyAsLong(feedOf(id));
+    }
+
+    private FollowerProgress feedOf(int replica) {
+        return Objects.requireNonNull(feeds.get(replica));
     }
 
     /**
-     * A replica without a vote gets only what is committed. It cannot lead, so its log must never be the only one that
-     * could win an election.
+     * A replica that cannot stand gets only what a majority of the voters has stored in this term, so its log is never the
+     * only one that could win an election. That is what is committed, unless the commit waits for the pending replica.
      */
-    void flush(long readRound) {
+    void flush(long openingIndex, long readRound) {
         RaftLog log = member.log();
         for (FollowerProgress feed : voters) {
             feed.flush(log.last().index(), readRound);
         }
         for (FollowerProgress feed : others) {
-            feed.flush(log.commit(), 0);
+            long stored = majorityOfVoters.highest(valueOf(log.durable(), FollowerProgress::match));
+            boolean pending = feed.follower() == log.membership().pending();
+            long through = pending && stored >= openingIndex ? Math.max(stored, log.commit()) : log.commit();
+            feed.flush(through, pending ? readRound : 0);
         }
     }
 }

@@ -11,8 +11,8 @@ public interface Host {
     /** The other replicas of the group that it has an address for. Which of them are members is for the log to say. */
     List<Integer> peers();
 
-    /** The seat whose holder leads while all is well. */
-    int preferredSeat();
+    /** Who should vote and lead. */
+    Placement placement();
 
     /** Returns false if the message was certainly not sent. */
     boolean send(int to, Message message);

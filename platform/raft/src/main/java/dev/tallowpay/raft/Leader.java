@@ -4,16 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.AppendReply;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 
 /**
- * One term of leadership. The leader syncs its own log while the followers sync theirs, and any two voters
- * commit an entry, so with three of them one slow disk delays nothing, even the leader's.
+ * One term of leadership. The leader syncs its own log while the followers sync theirs, and any quorum
+ * commits an entry, so with three voters or more one slow disk delays nothing, even the leader's.
  */
 final class Leader {
-    /** Hearing from no other voter for this long, the leader gives up (check-quorum). */
+    /** Hearing from no quorum for this long, the leader gives up (check-quorum). */
     static final long QUORUM_TIMEOUT_MILLIS = 500;
 
     /** The log is not kept for a follower that has stored nothing for this long, or it would fill the leader's disk too. */
@@ -23,21 +21,22 @@ final class Leader {
     private final Absence absence;
     private final Followers followers;
     private final LeadershipTransfer succession;
-    private final Seating seating;
+    private final Reconfiguration reconfiguration;
     private final long openingIndex;
 
     private long readRound;
     /** Set each tick, and by a change, so that the next follows as soon as that one commits. */
-    private boolean seatingDue;
+    private boolean changeDue;
 
     Leader(Member member, Membership electors, long nonce) {
         log = member.log();
         absence = member.absence();
         followers = new Followers(member);
         succession = new LeadershipTransfer(member, followers);
-        seating = new Seating(member, followers, succession);
+        reconfiguration = new Reconfiguration(member, followers, succession);
         followers.update();
-        ByteString change = electors.equals(log.membership()) ? ByteString.EMPTY : changeTo(electors);
+        ByteString change =
+                electors.equals(log.membership()) && electors.logged() ? ByteString.EMPTY : changeTo(electors);
         // Two messages end to end parse as one, and a change must come first.
         openingIndex = append(
                 change.concat(Batch.newBuilder().setNonce(nonce | 1).build().toByteString()));
@@ -71,12 +70,11 @@ final class Leader {
     }
 
     long confirmedReadRound() {
-        List<FollowerProgress> voters = followers.voters();
-        return Math.max(voters.getFirst().echoedRound(), voters.getLast().echoedRound());
+        return followers.onQuorum(readRound, FollowerProgress::echoedRound);
     }
 
     boolean hasQuorum() {
-        return followers.voters().stream().anyMatch(feed -> feed.silentMillis() < QUORUM_TIMEOUT_MILLIS);
+        return followers.reach(log.membership().quorum(), true, feed -> feed.silentMillis() < QUORUM_TIMEOUT_MILLIS);
     }
 
     /** The lowest match among the followers that are answering and storing, and that the log can still serve. */
@@ -102,38 +100,31 @@ final class Leader {
     void tick() {
         followers.update();
         followers.all().forEach(FollowerProgress::tick);
-        FollowerProgress quietest =
-                Collections.max(followers.voters(), Comparator.comparingLong(FollowerProgress::absentMillis));
-        absence.note(quietest.follower(), quietest.absentMillis());
+        followers.voters().stream()
+                .max(Comparator.comparingLong(FollowerProgress::absentMillis))
+                .ifPresent(quietest -> absence.note(quietest.follower(), quietest.absentMillis()));
         succession.tick();
-        seatingDue = true;
+        changeDue = true;
     }
 
     void flush() {
-        long onQuorum = onQuorum();
+        long onQuorum = followers.onQuorum(log.durable(), FollowerProgress::match);
         // An entry of an earlier term is not safe just because a majority has it (Raft, section 5.4.2).
         if (onQuorum >= openingIndex) {
             log.commitTo(onQuorum);
         }
-        if (seatingDue && serving() && log.membership().at().index() <= log.commit()) {
-            seatingDue = false;
-            seating.next().ifPresent(this::change);
+        if (changeDue && serving() && log.membership().at().index() <= log.commit()) {
+            changeDue = false;
+            reconfiguration.next().ifPresent(this::change);
         }
-        followers.flush(readRound);
+        followers.flush(openingIndex, readRound);
         succession.flush();
-    }
-
-    private long onQuorum() {
-        List<FollowerProgress> voters = followers.voters();
-        long first = voters.getFirst().match();
-        long second = voters.size() == 2 ? voters.getLast().match() : 0;
-        return Math.clamp(log.durable(), Math.min(first, second), Math.max(first, second));
     }
 
     private void change(Membership next) {
         append(changeTo(next));
         log.sync();
         followers.update();
-        seatingDue = true;
+        changeDue = true;
     }
 }

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When and to whom a leader hands over: because it is stopping, because it is much slower than a follower,
- * because its seat has a new holder, or because the group's preferred leader is back. It stops serving, lets the heir catch up, and invites
+ * because it is to lose its vote, or because the group's preferred leader is back. It stops serving, lets the heir catch up, and invites
  * it to stand, which takes a few round trips where a timeout would take 400 ms.
  */
 final class LeadershipTransfer {
-    /** Both must be exceeded, so a disk or machine that is slow for all three moves nothing. */
+    /** Both must be exceeded, so a disk or machine that is slow for all moves nothing. */
     private static final long SLOW_MARGIN_MICROS = 25_000;
 
     private static final int SLOW_FACTOR = 4;
@@ -77,7 +77,7 @@ final class LeadershipTransfer {
         long ownDelay = member.delayMicros();
         Optional<FollowerProgress> faster = fittest().filter(feed -> muchSlower(ownDelay, feed.delayMicros()));
         Optional<FollowerProgress> preferred = followers.voters().stream()
-                .filter(feed -> Holders.seat(feed.follower()) == member.host().preferredSeat())
+                .filter(feed -> member.rank(feed.follower()) == 0)
                 .filter(this::couldInherit)
                 .filter(feed -> feed.delayMicros() < ownDelay + SLOW_MARGIN_MICROS)
                 .findAny();

@@ -2,6 +2,9 @@ package dev.tallowpay.raft;
 
 import dev.tallowpay.raft.wire.Message;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the parts of the core share.
@@ -21,20 +24,24 @@ record Member(
         return host.send(to, message.setTerm(log.term()).build());
     }
 
-    /** The membership with which this replica would lead, if the peer's vote elected it. */
-    Membership electedBy(int peer) {
-        return loss.applyTo(log.membership(), peer);
+    /** The membership by which these votes, with its own, elect this replica. Empty if they do not. */
+    Optional<Membership> electedBy(Set<Integer> peers) {
+        return Stream.concat(Stream.of(config.self()), peers.stream())
+                .map(peer -> loss.applyTo(log.membership(), peer))
+                .filter(membership -> membership.votes(config.self()))
+                .filter(membership -> membership.quorum().reachedBy(id -> id == config.self() || peers.contains(id)))
+                .findFirst();
     }
 
-    /** Whether this replica and the peer are a quorum. */
-    boolean quorumWith(int peer) {
-        Membership membership = electedBy(peer);
-        return membership.votes(config.self()) && membership.votes(peer);
-    }
-
-    /** The peers whose vote would elect this replica. None, if it has no vote itself. */
+    /** The peers whose votes would count for this replica. */
     List<Integer> electors() {
-        return host.peers().stream().filter(this::quorumWith).toList();
+        return host.peers().stream()
+                .filter(peer -> loss.applyTo(log.membership(), peer).members().contains(peer))
+                .toList();
+    }
+
+    int rank(int replica) {
+        return host.placement().rank(replica);
     }
 
     long delayMicros() {

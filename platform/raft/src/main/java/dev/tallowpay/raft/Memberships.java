@@ -7,9 +7,10 @@ import java.util.ArrayDeque;
 /** The changes of membership in a log. One is in force as soon as it is there, and is undone if it is overwritten. */
 final class Memberships {
     private final ArrayDeque<Membership> uncommitted = new ArrayDeque<>();
-    private Membership committed = Membership.FOUNDERS;
+    private Membership committed;
 
-    Memberships(Storage log) {
+    Memberships(Storage log, Membership founders) {
+        committed = founders;
         for (long index : log.changes()) {
             appended(log.read(index, index, 1).getFirst());
         }

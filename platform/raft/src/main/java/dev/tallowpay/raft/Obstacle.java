@@ -4,12 +4,12 @@ package dev.tallowpay.raft;
 public enum Obstacle {
     /** Its disk holds another history than the group's. This is final. */
     STRANGER,
-    /** Two replicas hold different histories, and the third cannot say which is the group's. */
+    /** Two replicas hold different histories, and the rest cannot say which is the group's. */
     DISPUTED,
-    /** Two replicas hold an entry that the third went on without. Either side may have the only copy of some writes. */
+    /** A majority holds an entry that another replica went on without. Either side may have the only copy of some writes. */
     CONTESTED,
-    /** Its disk and another are empty, so the third may lack what those two had acknowledged. */
+    /** Its disk and at least one more are empty, so the rest may lack what the empty ones had acknowledged. */
     TWO_EMPTY,
-    /** All three disks are empty, and the group has begun before. */
+    /** All disks are empty, and the group has begun before. */
     ALL_EMPTY
 }

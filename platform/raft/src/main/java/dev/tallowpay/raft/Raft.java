@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,19 +53,19 @@ public final class Raft {
     public Raft(
             RaftConfig config, Storage storage, Position applied, Lineage lineage, Host host, RandomGenerator random) {
         this.random = random;
-        log = new RaftLog(storage, host::nanos);
+        log = new RaftLog(storage, config.founders(), host::nanos);
         log.adopt(applied, lineage);
         member = new Member(
                 config,
                 random.nextLong(),
                 log,
-                new DeclaredLoss(config.self()),
+                new DeclaredLoss(config.self(), host),
                 new Absence(),
                 new AwakeClock(host::nanos),
                 host);
-        rejoin = new Rejoin(member);
+        rejoin = new Rejoin(member, this::enterTerm);
         backfill = new Backfill(member, rejoin);
-        election = new Election(member, rejoin, random);
+        election = new Election(member, rejoin, this::enterTerm, random);
     }
 
     /**
@@ -101,6 +102,7 @@ public final class Raft {
     public void receive(int from, Message message) {
         member.absence().heard(from);
         if (message.hasInquiry()) {
+            enterTerm(message.getInquiry().getBarrierTerm());
             rejoin.onInquiry(from, message.getInquiry(), leader != null);
         } else if (message.hasReport()) {
             rejoin.onReport(from, message.getTerm(), message.getReport());
@@ -109,12 +111,17 @@ public final class Raft {
         }
     }
 
-    private boolean agreeOnTerm(int from, Message message) {
-        if (message.getTerm() > log.term()) {
+    private void enterTerm(long term) {
+        if (term > log.term()) {
             leader = null;
             follower = null;
-            election.enter(message.getTerm());
-        } else if (message.getTerm() < log.term()
+            election.enter(term);
+        }
+    }
+
+    private boolean agreeOnTerm(int from, Message message) {
+        enterTerm(message.getTerm());
+        if (message.getTerm() < log.term()
                 && (message.hasAppend() || message.hasCanvass() || message.hasTailRequest())) {
             member.send(from, Message.newBuilder());
         }
@@ -138,12 +145,8 @@ public final class Raft {
                 }
             }
             case VOTE -> {
-                long term = log.term();
-                if (election.onVote(from, message.getVote())) {
-                    leader = new Leader(member, member.electedBy(from), random.nextLong());
-                } else if (log.term() > term) {
-                    follower = null;
-                }
+                election.onVote(from, message.getVote());
+                leadIfElected();
             }
             case HANDOVER -> election.stand(true);
             case TAIL_REQUEST -> backfill.onRequest(from, message.getTailRequest());
@@ -155,6 +158,13 @@ public final class Raft {
             }
             default -> {}
         }
+    }
+
+    private void leadIfElected() {
+        election.victory().ifPresent(membership -> {
+            follower = null;
+            leader = new Leader(member, membership, random.nextLong());
+        });
     }
 
     private void follow(int from, Append append) {
@@ -170,6 +180,7 @@ public final class Raft {
 
     /** Sends what the inputs so far call for, advances the commit index, and starts a sync if one is due. */
     public void flush() {
+        leadIfElected();
         log.sync();
         election.flush();
         if (leader != null) {
@@ -190,12 +201,12 @@ public final class Raft {
     }
 
     /**
-     * False while too much waits for this replica's disk, and for the one round trip in which there is a witness. All
+     * False while too much waits for this replica's disk, and for the one round trip in which the membership is joint. All
      * entries before a promotion must be committed, or the new voter could hold the only copy of one and not know that
      * it may stand.
      */
     public boolean hasRoom() {
-        return log.hasRoom() && !log.membership().hasWitness();
+        return log.hasRoom() && !log.membership().joint();
     }
 
     /**
@@ -237,11 +248,18 @@ public final class Raft {
     }
 
     /**
-     * An operator says that all earlier holders of this one's seat are gone. The group then does without their reports
-     * and votes, which is safe if no other disk of it is lost. Every running replica must be told, the successor too.
+     * An operator says that these replicas are gone, in place of any earlier word. The group then does without their
+     * reports and votes, unless they are a quorum. That is safe if no other disk of it is lost. Every running replica must
+     * be told, newcomers too.
      */
+    public void declareLost(Set<Integer> replicas) {
+        member.loss().declare(Set.copyOf(replicas)::contains);
+        rejoin.reconsider();
+    }
+
+    /** Declares all lost whom the successor {@link Placement#replaces}. */
     public void replaceBy(int successor) {
-        member.loss().declare(successor);
+        member.loss().declare(replica -> member.host().placement().replaces(successor, replica));
         rejoin.reconsider();
     }
 
@@ -251,22 +269,24 @@ public final class Raft {
     }
 
     /** Whether this replica has rejoined, has a committed vote, and has no predecessor left in the group. */
-    public boolean seated() {
+    public boolean holdsVote() {
         int self = member.config().self();
+        Placement placement = member.host().placement();
         return state() != State.REJOINING
-                && log.membership().settles(self)
-                && log.committedMembership().settles(self);
+                && log.membership().settles(self, placement)
+                && log.committedMembership().settles(self, placement);
     }
 
-    /** The replicas without which this one cannot go on: those that owe it a report, or its partner in a pair. */
+    /** The replicas that keep this one from going on: those that owe it a report, or that every quorum has in it. */
     public List<Integer> awaited() {
         if (!rejoin.informed()) {
             return rejoin.unheard();
         }
         Membership membership = log.membership();
-        return leader == null && !election.heardLeaderLately() && membership.isPair()
+        return leader == null && !election.heardLeaderLately()
                 ? membership.voters().stream()
                         .filter(voter -> voter != member.config().self())
+                        .filter(voter -> !membership.quorum().reachedBy(other -> other != voter))
                         .toList()
                 : List.of();
     }

@@ -35,11 +35,11 @@ final class RaftLog {
     private long syncReaches;
 
     /** Whatever the storage holds when it is opened is durable. */
-    RaftLog(Storage storage, LongSupplier nanos) {
+    RaftLog(Storage storage, List<Integer> founders, LongSupplier nanos) {
         this.storage = storage;
         this.nanos = nanos;
         marks = new Marks(storage);
-        memberships = new Memberships(storage);
+        memberships = new Memberships(storage, Membership.foundedBy(founders));
         durable = storage.last().index();
         durableBallot = storage.ballot();
     }

@@ -9,13 +9,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rule for a replica that has started. Its disk may be empty, old or another group's, and it cannot tell, so it
  * may have forgotten a vote or an acknowledgement. Each of those was given to another member. Its idea of
- * who those are may be old too, so it asks everybody, takes the latest {@link Membership} that it hears of, and takes
- * no part until all of those members have reported. Then:
+ * who those are may be old too, so it asks everybody, takes the {@link Membership} of the best log that it hears of, and
+ * takes no part until all of those members have reported. If one stays silent, others that intersect every {@link Quorum}
+ * will do, behind a {@link TermBarrier}; with three voters there are no such others. Then:
  *
  * <ul>
  *   <li>it compares the histories. One that is a stranger to the group counts as an empty disk, and never
@@ -26,31 +29,35 @@ import org.jspecify.annotations.Nullable;
  *       and votes only for logs that do, which covers every entry it may have acknowledged.
  * </ul>
  *
- * <p>That is safe while at most one disk of the group is lost and not yet {@link #caughtUp}.
+ * <p>That is safe while at most one disk of the group is lost and not yet {@link #caughtUp}. If no member is silent, it
+ * is safe while the lost disks are no quorum. journal/quorums.md has the argument.
  */
 public final class Rejoin {
     private final Member member;
     private final RaftLog log;
     private final int self;
     private final Reports reports = new Reports();
+    private final TermBarrier barrier;
 
     private List<Integer> unheard = List.of();
+    private long askingSince;
     private long highestTerm;
     private Position floor = Position.ORIGIN;
-    private int floorHolder = Holders.NOBODY;
+    private int floorHolder = Ballot.NOBODY;
     private boolean mayVoteEmpty;
     private boolean informed;
     private boolean caughtUp;
     private @Nullable Obstacle obstacle;
 
-    Rejoin(Member member) {
+    Rejoin(Member member, LongConsumer enterTerm) {
         this.member = member;
         log = member.log();
         self = member.config().self();
+        barrier = new TermBarrier(log, enterTerm);
         reconsider();
     }
 
-    /** The answer of a replica that will not use its disk. It lets the other two go on, as after one lost disk. */
+    /** The answer of a replica that will not use its disk. It lets the others go on, as after one lost disk. */
     public static Message nothingToReport(Inquiry inquiry) {
         return Message.newBuilder()
                 .setReport(Report.newBuilder().setIncarnation(inquiry.getIncarnation()))
@@ -77,7 +84,7 @@ public final class Rejoin {
         return caughtUp;
     }
 
-    /** Whether only entries keep it from having its full say. An empty replica gets none but a leader's. */
+    /** Whether only entries keep it from having its full say. */
     boolean lacksFloor() {
         return !caughtUp() && hasASay() && !log.last().covers(floor);
     }
@@ -91,9 +98,8 @@ public final class Rejoin {
     }
 
     /**
-     * The floor alone would do for one lost disk. Keeping empty replicas out of elections means that two empty disks
-     * stop the group, where they might have elected a replica that was behind, and that three do not begin it anew.
-     * A pair needs both its votes, and neither of the two can be behind.
+     * The floor alone would do for one lost disk. An empty replica votes only if peers that hold a log intersect every
+     * quorum. So a quorum of empty disks stops the group, and neither elects a replica that was behind nor begins anew.
      */
     private boolean hasASay() {
         return informed && (!empty() || mayVoteEmpty);
@@ -112,11 +118,18 @@ public final class Rejoin {
      * has since lost in a crash. Any reports made after this start give a safe floor.
      */
     void tick(boolean led) {
+        askingSince = led ? member.clock().millis() : askingSince;
         if (!led && !caughtUp() && obstacle != Obstacle.STRANGER) {
             for (int peer : member.host().peers()) {
                 member.send(
                         peer,
-                        Message.newBuilder().setInquiry(Inquiry.newBuilder().setIncarnation(member.incarnation())));
+                        Message.newBuilder()
+                                .setInquiry(Inquiry.newBuilder()
+                                        .setIncarnation(member.incarnation())
+                                        .setBarrierTerm(barrier.term())));
+            }
+            if (!informed) {
+                reconsider();
             }
         }
     }
@@ -130,7 +143,10 @@ public final class Rejoin {
             member.host().send(from, nothingToReport(inquiry));
             return;
         }
-        member.send(from, Message.newBuilder().setReport(report(leads).setIncarnation(inquiry.getIncarnation())));
+        Report.Builder report = report(leads)
+                .setIncarnation(inquiry.getIncarnation())
+                .setBarrierTerm(Math.min(inquiry.getBarrierTerm(), log.durableTerm()));
+        member.send(from, Message.newBuilder().setReport(report));
     }
 
     private Report.Builder report(boolean leads) {
@@ -145,14 +161,10 @@ public final class Rejoin {
     }
 
     void onReport(int from, long term, Report report) {
-        if (report.getIncarnation() == member.incarnation() && isWitness(from)) {
-            reports.put(from, term, report);
+        if (report.getIncarnation() == member.incarnation()) {
+            reports.put(from, term, report, member.clock().millis());
             reconsider();
         }
-    }
-
-    private boolean isWitness(int peer) {
-        return peer != self && member.config().witnesses().include(peer);
     }
 
     void reconsider() {
@@ -160,53 +172,105 @@ public final class Rejoin {
             return;
         }
         Ancestry own = log.ancestry();
-        Map<Integer, Heard> heard = reports.credible(own, member.loss());
-        Optional<Obstacle> conflict = Reports.conflict(heard.values(), own);
-        Membership latest = member.loss()
-                .applyTo(
-                        heard.values().stream()
-                                .filter(_ -> conflict.isEmpty())
-                                .map(Heard::membership)
-                                .reduce(log.membership(), Membership::orLater),
-                        heard.keySet());
-        List<Integer> others = latest.members().stream().filter(this::isWitness).toList();
-        unheard = others.stream()
-                .filter(peer -> !heard.containsKey(peer) && !member.loss().excuses(peer, latest))
-                .toList();
-        if (!informed && conflict.isEmpty() && unheard.isEmpty() && Reports.contested(votersOf(latest, heard))) {
+        // One history against another is never one replica's word against this one's.
+        int majority = Math.max(2, Quorum.majorityOf(log.membership().voters().size()));
+        Map<Integer, Heard> heard = reports.credible(own, member.loss(), majority);
+        Optional<Obstacle> conflict = Reports.conflict(heard.values(), own, majority);
+        Membership latest = member.loss().applyTo(membershipOf(conflict.isEmpty() ? heard : Map.of()), heard.keySet());
+        unheard = missing(latest, heard);
+        Optional<Map<Integer, Heard>> basis = conflict.isPresent()
+                ? Optional.empty()
+                : withoutTheSilent(heard)
+                        .or(() -> Optional.of(heard).filter(_ -> unheard.isEmpty() && !expectsPeers(latest, heard)));
+        if (basis.isEmpty()) {
+            if (!informed) {
+                obstacle = conflict.filter(found -> found == Obstacle.STRANGER || unheard.isEmpty())
+                        .orElse(null);
+            }
+        } else if (!informed && contested(latest, heard)) {
             obstacle = Obstacle.CONTESTED;
-        } else if (conflict.isEmpty() && unheard.isEmpty()) {
-            countEmptyDisks(latest, others, heard);
-            accept(heard.values());
-            heard.forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
-        } else if (!informed) {
-            obstacle = conflict.filter(found -> found == Obstacle.STRANGER || unheard.isEmpty())
-                    .orElse(null);
+        } else {
+            countEmptyDisks(latest, basis.get());
+            accept(basis.get().values());
+            basis.get().forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
         }
     }
 
-    private List<Heard> votersOf(Membership latest, Map<Integer, Heard> heard) {
-        Heard own = new Heard(log.term(), report(false).build());
-        return latest.voters().stream()
-                .map(voter -> voter == self ? own : heard.getOrDefault(voter, Heard.NOTHING))
+    /** The latest membership is not always the right one: a later leader may have overwritten it. */
+    private Membership membershipOf(Map<Integer, Heard> heard) {
+        List<Heard> all =
+                Stream.concat(Stream.of(ownReport()), heard.values().stream()).toList();
+        Position best = bestLog(all);
+        return all.stream()
+                .filter(said -> said.last().equals(best))
+                .map(Heard::membership)
+                .reduce(Membership::orLater)
+                .orElseThrow();
+    }
+
+    private List<Integer> missing(Membership membership, Map<Integer, Heard> heard) {
+        return membership.members().stream()
+                .filter(peer -> peer != self
+                        && !heard.containsKey(peer)
+                        && !member.loss().excuses(peer, membership))
                 .toList();
     }
 
-    private void countEmptyDisks(Membership latest, List<Integer> others, Map<Integer, Heard> heard) {
+    /** A lone voter's disk may be from before the group grew. Only a peer can say so, so each gets time to. */
+    private boolean expectsPeers(Membership latest, Map<Integer, Heard> heard) {
+        return latest.members().equals(List.of(self))
+                && !heard.keySet().containsAll(member.host().peers())
+                && !waitedLongEnough();
+    }
+
+    private boolean waitedLongEnough() {
+        return member.clock().millis() - askingSince >= member.config().reportPatienceMillis();
+    }
+
+    /** Also after all have reported once, since the only holder of the floor may be the one that has fallen silent. */
+    private Optional<Map<Integer, Heard>> withoutTheSilent(Map<Integer, Heard> heard) {
+        long since = member.clock().millis() - member.config().reportPatienceMillis();
+        Map<Integer, Heard> answering = Reports.only(heard, (peer, _) -> reports.heardSince(peer, since));
+        boolean passed = waitedLongEnough()
+                && !missing(membershipOf(answering), answering).isEmpty()
+                && suffice(answering)
+                && barrier.advance(answering, this::suffice);
+        return passed ? Optional.of(barrier.passed(answering)) : Optional.empty();
+    }
+
+    /** A learner is not worth an election, and waits until the silent member has been voted out. */
+    private boolean suffice(Map<Integer, Heard> heard) {
+        Membership membership = membershipOf(heard);
+        return membership.members().contains(self) && membership.quorum().intersectedBy(heard::containsKey);
+    }
+
+    private Heard ownReport() {
+        return new Heard(log.term(), report(false).build());
+    }
+
+    private boolean contested(Membership latest, Map<Integer, Heard> heard) {
+        Heard own = ownReport();
+        return Reports.contested(latest, voter -> voter == self ? own : heard.getOrDefault(voter, Heard.NOTHING));
+    }
+
+    private void countEmptyDisks(Membership latest, Map<Integer, Heard> heard) {
+        Map<Integer, Heard> members =
+                Reports.only(heard, (peer, _) -> latest.members().contains(peer));
+        Map<Integer, Heard> withALog =
+                Reports.only(members, (_, said) -> said.last().index() > 0);
         boolean newGroup = blank()
-                && others.stream()
-                        .map(heard::get)
-                        .allMatch(peer -> peer == null || peer.report().getBlank());
-        long emptyPeers = others.stream()
-                .filter(peer -> heard.getOrDefault(peer, Heard.NOTHING).last().index() == 0)
-                .count();
-        mayVoteEmpty = newGroup || (latest.isPair() && emptyPeers == 0);
-        boolean stuck = !newGroup && emptyPeers > 0 && latest.votes(self);
-        obstacle = !stuck ? null : emptyPeers == 1 ? Obstacle.TWO_EMPTY : Obstacle.ALL_EMPTY;
+                && members.values().stream().allMatch(peer -> peer.report().getBlank());
+        mayVoteEmpty = newGroup || latest.quorum().intersectedBy(withALog::containsKey);
+        boolean allEmpty = withALog.isEmpty() && latest.members().size() != 2;
+        obstacle = mayVoteEmpty || !latest.votes(self) ? null : allEmpty ? Obstacle.ALL_EMPTY : Obstacle.TWO_EMPTY;
+    }
+
+    private static Position bestLog(Collection<Heard> reports) {
+        return reports.stream().map(Heard::last).reduce(Position.ORIGIN, (a, b) -> a.covers(b) ? a : b);
     }
 
     private void accept(Collection<Heard> peers) {
-        floor = peers.stream().map(Heard::last).reduce(Position.ORIGIN, (a, b) -> a.covers(b) ? a : b);
+        floor = bestLog(peers);
         if (!informed) {
             informed = true;
             long reported = peers.stream().mapToLong(Heard::term).max().orElse(0);

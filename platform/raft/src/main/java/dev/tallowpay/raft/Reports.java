@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 
 /** What its peers have told a replica since it started, and which of them to believe. */
 final class Reports {
@@ -15,7 +17,7 @@ final class Reports {
         static final Heard NOTHING = new Heard(0, Report.getDefaultInstance());
 
         boolean strangerTo(Ancestry other) {
-            return Kinship.strangers(report.getAncestry(), other);
+            return Divergence.strangers(report.getAncestry(), other);
         }
 
         boolean strangerTo(Heard other) {
@@ -46,7 +48,20 @@ final class Reports {
 
     private final Map<Integer, Heard> heard = new TreeMap<>();
 
-    void put(int from, long term, Report report) {
+    private final Map<Integer, Long> heardAt = new TreeMap<>();
+
+    static Map<Integer, Heard> only(Map<Integer, Heard> reports, BiPredicate<Integer, Heard> kept) {
+        Map<Integer, Heard> some = new TreeMap<>(reports);
+        some.entrySet().removeIf(report -> !kept.test(report.getKey(), report.getValue()));
+        return some;
+    }
+
+    boolean heardSince(int peer, long millis) {
+        return heardAt.getOrDefault(peer, Long.MIN_VALUE) >= millis;
+    }
+
+    void put(int from, long term, Report report, long nowMillis) {
+        heardAt.put(from, nowMillis);
         Report.Builder sound = report.toBuilder();
         // A peer that runs release 0.4.0 has not mended its own.
         if (report.getAdmitted()) {
@@ -57,47 +72,48 @@ final class Reports {
     }
 
     /** The latest from each peer that is not lost. One that has been outvoted counts as an empty disk. */
-    Map<Integer, Heard> credible(Ancestry own, DeclaredLoss loss) {
+    Map<Integer, Heard> credible(Ancestry own, DeclaredLoss loss, int majority) {
         Map<Integer, Heard> credible = new TreeMap<>();
         heard.forEach((from, rival) -> {
             if (!loss.covers(from)) {
-                boolean outvoted = heard.values().stream().anyMatch(peer -> outvotes(peer, rival, own));
+                boolean outvoted = outvoted(rival, own, majority);
                 credible.put(from, outvoted ? Heard.NOTHING : rival);
             }
         });
         return credible;
     }
 
-    /** Of two peers that disagree, the one is right that has been admitted, or else that this replica agrees with. */
-    private static boolean outvotes(Heard peer, Heard rival, Ancestry own) {
-        return peer.strangerTo(rival)
-                && !peer.strangerTo(own)
-                && !rival.report().getAdmitted()
-                && (peer.report().getAdmitted() || rival.strangerTo(own));
+    /** Peers that agree with this replica outvote a rival if one has been admitted, or if they and it are a majority. */
+    private boolean outvoted(Heard rival, Ancestry own, int majority) {
+        List<Heard> against = heard.values().stream()
+                .filter(peer -> peer.strangerTo(rival) && !peer.strangerTo(own))
+                .toList();
+        return !rival.report().getAdmitted()
+                && (against.stream().anyMatch(peer -> peer.report().getAdmitted())
+                        || (rival.strangerTo(own) && against.size() + 1 >= majority));
     }
 
     /**
-     * Whether one of these voters went on without an entry that two others hold. Those two may have acknowledged it, and
-     * been put back after a time on older disks.
+     * Whether a voter went on without an entry that a majority holds. Those may have acknowledged it, and been put back
+     * after a time on older disks.
      */
-    static boolean contested(List<Heard> voters) {
-        for (Heard shorter : voters) {
-            if (voters.stream().filter(voter -> voter.holdsLastOf(shorter)).count() >= 2
-                    && voters.stream().anyMatch(voter -> voter.wentOnWithout(shorter))) {
-                return true;
-            }
-        }
-        return false;
+    static boolean contested(Membership membership, IntFunction<Heard> reportOf) {
+        List<Heard> voters = membership.voters().stream().map(reportOf::apply).toList();
+        return voters.stream()
+                .anyMatch(shorter -> membership
+                                .majorityOfVoters()
+                                .reachedBy(voter -> reportOf.apply(voter).holdsLastOf(shorter))
+                        && voters.stream().anyMatch(voter -> voter.wentOnWithout(shorter)));
     }
 
     /** Empty if the replica and all these peers hold one history. */
-    static Optional<Obstacle> conflict(Collection<Heard> peers, Ancestry own) {
+    static Optional<Obstacle> conflict(Collection<Heard> peers, Ancestry own, int majority) {
         boolean peersAgree = peers.stream().noneMatch(peer -> peers.stream().anyMatch(peer::strangerTo));
         long strangers = peers.stream().filter(peer -> peer.strangerTo(own)).count();
         if (peersAgree && strangers == 0) {
             return Optional.empty();
         }
         boolean overruled = peers.stream().anyMatch(peer -> peer.report().getAdmitted() && peer.strangerTo(own));
-        return Optional.of(overruled || (peersAgree && strangers >= 2) ? Obstacle.STRANGER : Obstacle.DISPUTED);
+        return Optional.of(overruled || (peersAgree && strangers >= majority) ? Obstacle.STRANGER : Obstacle.DISPUTED);
     }
 }

@@ -11,7 +11,7 @@ class MarksTest {
     @Test
     void noNumberOfElectionsHidesThatTheLogWentOnWithoutAnEntry() {
         Position lost = new Position(5, 3);
-        RaftLog log = new RaftLog(new MemoryLog(), () -> 0);
+        RaftLog log = new RaftLog(new MemoryLog(), RaftConfig.DEFAULT_FOUNDERS, () -> 0);
         log.keepOpeningAfter(lost::term);
 
         for (int term = 1; term <= 600; term++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.sim.MemoryLog;
+import dev.tallowpay.raft.sim.Seats;
 import dev.tallowpay.raft.wire.AppendReply;
 import dev.tallowpay.raft.wire.Canvass;
 import dev.tallowpay.raft.wire.Entry;
@@ -30,7 +31,7 @@ class RaftTest implements Host {
                 .setPayload(ByteString.copyFromUtf8("old"))
                 .build());
         raft = new Raft(
-                new RaftConfig(0, false, Witnesses.ALL, RaftConfig.PATIENCE),
+                new RaftConfig(0, RaftConfig.DEFAULT_FOUNDERS, false, RaftConfig.PATIENCE),
                 log,
                 Position.ORIGIN,
                 Lineage.getDefaultInstance(),
@@ -100,8 +101,8 @@ class RaftTest implements Host {
 
     @Test
     void aReplicaDoesWithoutOnePeerThatIsDeclaredLostButNeverWithoutTwo() {
-        raft.replaceBy(Holders.of(1, 1));
-        raft.replaceBy(Holders.of(2, 1));
+        raft.replaceBy(4);
+        raft.replaceBy(5);
         assertThat(raft.admitted()).isFalse();
         assertThat(raft.awaited()).containsExactly(1);
 
@@ -184,8 +185,8 @@ class RaftTest implements Host {
     }
 
     @Override
-    public int preferredSeat() {
-        return 0;
+    public Placement placement() {
+        return Seats.THREE;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.tallowpay.store;
 
 import dev.tallowpay.raft.RaftConfig;
-import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.log.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,16 +13,14 @@ import java.time.Duration;
  *     one is in transit, {@code snapshots/}
  * @param watermark a file outside {@code dataDir} that says how far the data has come
  */
-public record StoreSettings(
-        Path dataDir, Path watermark, Disk disk, Witnesses witnesses, ApplyPriority priority, Duration patience) {
-    /** The only disk and witnesses that a production node uses. */
+public record StoreSettings(Path dataDir, Path watermark, Disk disk, ApplyPriority priority, Duration patience) {
+    /** The only disk that a production node uses. */
     public static StoreSettings in(Path dataDir) {
         Path watermark = dataDir.resolveSibling("seats").resolve(dataDir.getFileName() + ".watermark");
-        return new StoreSettings(
-                dataDir, watermark, Disk.SYSTEM, Witnesses.ALL, ApplyPriority.FIXED, RaftConfig.PATIENCE);
+        return new StoreSettings(dataDir, watermark, Disk.SYSTEM, ApplyPriority.FIXED, RaftConfig.PATIENCE);
     }
 
     public StoreSettings with(ApplyPriority priority) {
-        return new StoreSettings(dataDir, watermark, disk, witnesses, priority, patience);
+        return new StoreSettings(dataDir, watermark, disk, priority, patience);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.RaftConfig;
-import dev.tallowpay.raft.Witnesses;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,7 +26,8 @@ final class ForeignDisks {
         }
         if (copy.isEmpty()
                 && group.machines().stream()
-                        .allMatch(machine -> machine.diskSound() && machine.self() < RaftConfig.REPLICAS)) {
+                        .allMatch(machine -> machine.diskSound()
+                                && machine.self() < group.layout().size())) {
             copy = group.machines().stream().map(Machine::image).toList();
         }
         // A copy is a fork only once the original has gone on too. Before that it is simply the later state.
@@ -42,7 +42,7 @@ final class ForeignDisks {
 
     /** Runs a group for a short or a long time, from these disks or from new ones, and returns its leader's. */
     private Image runElsewhere(List<Image> disks) {
-        Group other = new Group(world.random().nextLong(), 0, self -> Witnesses.ALL);
+        Group other = new Group(world.random().nextLong(), 0, group.layout().withPatience(RaftConfig.PATIENCE));
         other.judge().lookAway();
         for (int self = 0; self < disks.size(); self++) {
             other.machine(self).replaceDisk(disks.get(self));

@@ -1,17 +1,13 @@
 package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.Raft;
-import dev.tallowpay.raft.RaftConfig;
-import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.wire.Message;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /** Simulated machines, their network, and clients that write to and read from all of them. */
 final class Group {
@@ -21,14 +17,13 @@ final class Group {
 
     private final World world;
     private final Network network;
-    private final Judge judge = new Judge();
+    private final Judge judge;
     private final List<Machine> machines = new ArrayList<>();
     /** Also those that the directory no longer lists. */
     private final Map<Integer, Machine> everyMachine = new TreeMap<>();
 
     private final double clockSkew;
-    private final IntFunction<Witnesses> witnessesOf;
-    private final Duration patience;
+    private final Layout layout;
 
     private boolean clientsActive = true;
     private double pausesInAppend;
@@ -37,19 +32,13 @@ final class Group {
     private Consumer<Letter> eavesdropper = _ -> {};
 
     /** Each process's clock runs fast or slow by up to {@code clockSkew}, a fraction. */
-    Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf) {
-        this(seed, clockSkew, witnessesOf, RaftConfig.PATIENCE);
-    }
-
-    Group(long seed, double clockSkew, IntFunction<Witnesses> witnessesOf, Duration patience) {
-        this.witnessesOf = witnessesOf;
-        this.patience = patience;
+    Group(long seed, double clockSkew, Layout layout) {
+        this.layout = layout;
+        judge = new Judge(layout);
         world = new World(seed);
         network = new Network(world);
         this.clockSkew = clockSkew;
-        for (int self = 0; self < RaftConfig.REPLICAS; self++) {
-            add(self);
-        }
+        layout.founders().forEach(this::add);
         machines.forEach(Machine::backUp);
         machines.forEach(Machine::start);
         request();
@@ -57,13 +46,17 @@ final class Group {
 
     /** A group that has elected its preferred leader and taken writes for a while. */
     static Group running(long seed) {
-        Group group = new Group(seed, 0, self -> Witnesses.ALL);
+        return running(seed, Layout.SHARD);
+    }
+
+    static Group running(long seed, Layout layout) {
+        Group group = new Group(seed, 0, layout);
         group.world.runFor(1_000 + seed % 50);
         return group;
     }
 
     Machine add(int holder) {
-        Machine machine = new Machine(this, holder, witnessesOf.apply(holder));
+        Machine machine = new Machine(this, holder);
         machines.add(machine);
         everyMachine.put(holder, machine);
         return machine;
@@ -73,8 +66,8 @@ final class Group {
         machines.remove(machine);
     }
 
-    Duration patience() {
-        return patience;
+    Layout layout() {
+        return layout;
     }
 
     private void request() {
@@ -183,7 +176,7 @@ final class Group {
         return longest;
     }
 
-    /** Stops the clients, and requires that all three replicas end with every acknowledged write. */
+    /** Stops the clients, and requires that all replicas end with every acknowledged write. */
     void settle() {
         clientsActive = false;
         world.runFor(3_000);

@@ -31,7 +31,7 @@ final class Judge {
     private long lastObserved;
     private long commands;
     private long reads;
-    private Membership lastMembers = Membership.of(Members.getDefaultInstance());
+    private Membership lastMembers;
     private final Set<Members> committedMembers = new HashSet<>(Set.of(Members.getDefaultInstance()));
     private long changes;
     private long forcedChanges;
@@ -39,6 +39,30 @@ final class Judge {
     private boolean watchingObligations = true;
     private final Map<Position, Set<Integer>> copies = new HashMap<>();
     private final Set<Integer> declaredLost = new HashSet<>();
+
+    private final Map<Integer, Long> lastTermFollowed = new HashMap<>();
+    private final boolean seated;
+
+    /** The last terms in which a replica has answered a leader, and has voted. */
+    record Promises(long followed, long voted) {}
+
+    Judge(Layout layout) {
+        seated = layout.seated();
+        lastMembers = Membership.of(Members.newBuilder()
+                .addAllVoters(layout.founders())
+                .addAllIncumbents(layout.founders())
+                .build());
+    }
+
+    Promises promisesOf(int replica) {
+        NavigableMap<Long, Integer> given = votes.getOrDefault(replica, new TreeMap<>());
+        return new Promises(lastTermFollowed.getOrDefault(replica, 0L), given.isEmpty() ? 0 : given.lastKey());
+    }
+
+    /** The last that was committed. */
+    Membership members() {
+        return lastMembers;
+    }
 
     /** For a group that only supplies disks, and may begin in the middle of a history. */
     void lookAway() {
@@ -77,6 +101,7 @@ final class Judge {
         if (message.hasVote() && !message.getVote().getPreVote()) {
             require(given.computeIfAbsent(message.getTerm(), _ -> letter.to()) == letter.to(), "two votes in one term");
         } else if (message.hasAppendReply()) {
+            lastTermFollowed.merge(letter.from(), message.getTerm(), Math::max);
             require(
                     given.higherKey(message.getTerm()) == null,
                     "a replica followed a leader that it had voted to replace");
@@ -100,16 +125,18 @@ final class Judge {
             return;
         }
         history.add(after);
-        require(
-                batch.getCommandsCount() == 0 || !lastMembers.hasWitness(),
-                "a write was made while there was a witness");
+        require(batch.getCommandsCount() == 0 || !lastMembers.joint(), "a write was made during a change of members");
         if (batch.hasMembers()) {
             changed(batch);
         }
+        Set<Integer> holders = copies.getOrDefault(after.position(), Set.of());
+        // After a declared loss, the survivor's new partner stands in for the lost replica.
+        boolean standIn = holders.size() >= 2 && lastMembers.voters().size() == 2;
         require(
                 !watchingObligations
-                        || copies.getOrDefault(after.position(), Set.of()).size() >= 2,
-                "an entry was committed before two disks had it");
+                        || Majorities.are(
+                                lastMembers, id -> holders.contains(id) || (standIn && declaredLost.contains(id))),
+                "an entry was committed before a quorum of disks had it");
         require(batch.getCommandsCount() == 0 || batch.getLogTimeMicros() >= before.timeMicros(), "log time went back");
         for (int i = 0; i < batch.getCommandsCount(); i++) {
             long command = Long.parseLong(batch.getCommands(i).toStringUtf8());
@@ -123,22 +150,24 @@ final class Judge {
     private void changed(Batch batch) {
         Members members = batch.getMembers();
         Membership next = Membership.of(members);
-        boolean forced = batch.getNonce() != 0;
+        boolean forced = batch.getNonce() != 0 && members.getIndex() > 1;
         require(
                 !forced || lastMembers.voters().stream().anyMatch(declaredLost::contains),
                 "a leader chose its own members, though no voter was declared lost");
         require(
-                !forced || !lastMembers.hasWitness() || next.votes(lastMembers.witness()),
-                "a survivor passed over the witness");
+                !forced || !lastMembers.joint() || next.votes(lastMembers.pending()),
+                "a survivor passed over the pending replica");
         require(
                 forced
                         || next.voters().equals(lastMembers.voters())
                         || Set.copyOf(next.members()).equals(Set.copyOf(lastMembers.members())),
-                "a voter came or went without being a witness");
+                "a voter came or went in one step");
         for (int voter : members.getVotersList()) {
-            // The survivor of a pair must go on with the witness, whoever that is.
-            boolean needed = forced && voter == lastMembers.witness();
-            require(lastMembers.votes(voter) || needed || !lastMembers.fences(voter), "a fenced holder got a vote");
+            // The survivor of a pair must go on with the pending replica, whoever that is.
+            boolean needed = forced && voter == lastMembers.pending();
+            require(
+                    lastMembers.votes(voter) || needed || !lastMembers.fences(voter, Seats.THREE) || !seated,
+                    "a fenced holder got a vote");
         }
         changes += next.members().equals(lastMembers.members()) && next.voters().equals(lastMembers.voters()) ? 0 : 1;
         lastMembers = next;

@@ -1,16 +1,15 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.Holders;
+import dev.tallowpay.raft.Membership;
 import dev.tallowpay.raft.Obstacle;
+import dev.tallowpay.raft.Placement;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
-import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.wire.Lineage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: the disk, its old copies, and the faults that are acting on them. */
@@ -18,15 +17,15 @@ final class Machine {
     private final Group group;
     private final World world;
     private final int self;
-    private final Witnesses witnesses;
     private final List<Image> backups = new ArrayList<>();
 
     private MemoryLog platter = new MemoryLog();
     private AppState savedState = AppState.EMPTY;
     private Lineage savedLineage = Lineage.getDefaultInstance();
-    private boolean mayBegin = true;
+    private boolean mayBegin;
     private @Nullable Server server;
     private List<Integer> peers = List.of();
+    private Placement placement;
     private long downUntil;
     private int starts;
     private boolean diskLost;
@@ -39,12 +38,14 @@ final class Machine {
     private long diskStalledUntil;
     private long diskDelayNanos;
 
-    Machine(Group group, int self, Witnesses witnesses) {
+    Machine(Group group, int self) {
         this.group = group;
         this.self = self;
-        this.witnesses = witnesses;
         world = group.world();
-        know(IntStream.range(0, RaftConfig.REPLICAS).boxed().toList());
+        Layout layout = group.layout();
+        placement = layout.seated() ? new Seats(layout.size()) : Placement.of(layout.founders());
+        mayBegin = layout.seated() || self < layout.size();
+        know(layout.founders());
     }
 
     int self() {
@@ -60,8 +61,20 @@ final class Machine {
         peers = holders.stream().filter(holder -> holder != self).toList();
     }
 
+    Placement placement() {
+        return placement;
+    }
+
+    void want(List<Integer> voters) {
+        placement = Placement.of(voters);
+    }
+
+    boolean isOf(Membership members) {
+        return server != null && server.raft().membership().equals(members);
+    }
+
     boolean ready() {
-        return server != null && server.raft().seated();
+        return server != null && server.raft().holdsVote();
     }
 
     /** Nothing starts it before then. */
@@ -97,7 +110,9 @@ final class Machine {
                     platter,
                     entry -> group.judge().stored(self, entry),
                     done -> world.after(syncNanos(), () -> whenThereIsRoom(started[0], done)));
-            RaftConfig config = new RaftConfig(self, mayBegin, witnesses, group.patience());
+            Layout layout = group.layout();
+            List<Integer> founders = layout.seated() || self < layout.size() ? layout.founders() : List.of();
+            RaftConfig config = new RaftConfig(self, founders, mayBegin, layout.patience());
             started[0] = new Server(group, this, config, self + "." + ++starts, log, savedState, savedLineage);
             server = started[0];
             server.start();
@@ -242,6 +257,7 @@ final class Machine {
 
     /** The rule's assumption: another disk may be lost only while this holds. A newcomer has nothing to lose yet. */
     boolean diskSound() {
-        return !diskLost && (platter.last().index() > 0 || Holders.generation(self) > 0);
+        return !diskLost
+                && (platter.last().index() > 0 || self >= group.layout().size());
     }
 }

@@ -16,21 +16,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults while replicas are voted out, taken back, moved and replaced. */
 class MembershipSimulationTest {
 
-    private static final Map<String, ToLongFunction<Reseating>> COUNTS = new TreeMap<>(Map.of(
-            "writes", Reseating::writes,
-            "changes", Reseating::changes,
-            "moves", Reseating::moves,
-            "replacements", Reseating::replacements,
-            "replacements in a pair", Reseating::forced,
-            "disks lost", Reseating::disksLost,
-            "disks lost during a replacement", Reseating::disksLostInReplace,
-            "disks refused", Reseating::disksRefused));
+    private static final Map<String, ToLongFunction<ChangingMembers>> COUNTS = new TreeMap<>(Map.of(
+            "writes", ChangingMembers::writes,
+            "changes", ChangingMembers::changes,
+            "moves", ChangingMembers::moves,
+            "replacements", ChangingMembers::replacements,
+            "replacements in a pair", ChangingMembers::forced,
+            "disks lost", ChangingMembers::disksLost,
+            "disks lost during a replacement", ChangingMembers::disksLostInReplace,
+            "disks refused", ChangingMembers::disksRefused));
 
     @Test
     void noChangeOfMembersLosesAWriteAndEverySeatEndsHeld() {
-        List<Reseating> runs = LongStream.range(Seeds.FIRST, Seeds.FIRST + Seeds.COUNT)
+        List<ChangingMembers> runs = LongStream.range(Seeds.FIRST, Seeds.FIRST + Seeds.COUNT)
                 .parallel()
-                .mapToObj(Reseating::run)
+                .mapToObj(ChangingMembers::run)
                 .toList();
 
         assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
@@ -46,7 +46,7 @@ class MembershipSimulationTest {
     @ParameterizedTest
     @MethodSource("bugs")
     void itFindsAPlantedBug(Mutant mutant, @TempDir Path scratch) throws Exception {
-        Seeds.mustFind(mutant, Reseating.class, scratch);
+        Seeds.mustFind(mutant, ChangingMembers.class, scratch);
     }
 
     static List<Mutant> bugs() {
@@ -54,25 +54,33 @@ class MembershipSimulationTest {
                 new Mutant(
                         "a replica that starts believes its own membership",
                         "Rejoin",
-                        ".filter(_ -> conflict.isEmpty())",
-                        ".filter(_ -> false)"),
-                new Mutant("a witness need not report", "Rejoin", "latest.members()", "latest.voters()"),
+                        "conflict.isEmpty() ? heard : Map.of()",
+                        "Map.of()"),
+                new Mutant(
+                        "a pending replica need not report",
+                        "Rejoin",
+                        "return membership.members().stream()",
+                        "return membership.voters().stream()"),
                 new Mutant(
                         "an empty disk never votes, even in a pair",
                         "Rejoin",
-                        "latest.isPair() && emptyPeers == 0",
+                        "latest.quorum().intersectedBy(withALog::containsKey)",
                         "false"),
                 new Mutant(
                         "a learner gets its vote in one step",
-                        "Seating",
-                        "current.withWitness(feed.follower())",
-                        "current.isPair() ? current.withVoter(feed.follower()) : current.withWitness(feed.follower())"),
+                        "Reconfiguration",
+                        "return entry;",
+                        "return entry.map(next -> next.withVoter(next.pending(), placement()));"),
                 new Mutant(
                         "a voter leaves in one step",
-                        "Seating",
-                        "current.withWitness(feed.follower())",
-                        "current.isPair() ? current.withWitness(feed.follower()) : current.withWitness(feed.follower()).withoutWitness()"),
-                new Mutant("a fenced holder is taken back", "Seating", "log.membership().fences(holder)", "false"),
+                        "Reconfiguration",
+                        "return exit;",
+                        "return exit.map(Membership::withoutPending);"),
+                new Mutant(
+                        "a fenced holder is taken back",
+                        "Reconfiguration",
+                        "log.membership().fences(replica, placement())",
+                        "false"),
                 new Mutant(
                         "a change does not wait for the last",
                         "Leader",
@@ -81,21 +89,26 @@ class MembershipSimulationTest {
                 new Mutant(
                         "a change does not wait for the term's first entry",
                         "Leader",
-                        "seatingDue && serving()",
-                        "seatingDue"),
+                        "changeDue && serving()",
+                        "changeDue"),
                 new Mutant(
-                        "a pair commits on the follower's disk alone",
-                        "Leader",
-                        "voters.size() == 2 ? voters.getLast().match() : 0",
-                        "voters.getLast().match()"),
-                new Mutant("a learner's copy counts", "Followers", "membership.votes(feed.follower())", "true"),
+                        "a pair commits on one disk",
+                        "Quorum",
+                        "values.length - majorityOf(values.length)",
+                        "values.length / 2"),
+                new Mutant(
+                        "a learner's copy counts",
+                        "Followers",
+                        "quorum = membership.quorum();",
+                        "quorum = new Quorum(List.of(java.util.stream.Stream.concat(membership.members().stream(),"
+                                + " member.host().peers().stream()).distinct().toList()));"),
                 new Mutant(
                         "a learner gets what is not committed",
                         "Followers",
-                        "feed.flush(log.commit(), 0)",
-                        "feed.flush(log.last().index(), 0)"),
-                new Mutant("writes go on while there is a witness", "Raft", " && !log.membership().hasWitness()", ""),
-                new Mutant("a replica without a vote stands", "Member", "membership.votes(config.self()) && ", ""),
+                        "feed.flush(through, ",
+                        "feed.flush(log.last().index(), "),
+                new Mutant("writes go on during a change", "Raft", " && !log.membership().joint()", ""),
+                new Mutant("a replica without a vote stands", "Member", "membership.votes(config.self())", "true"),
                 new Mutant(
                         "an overwritten change stays in force",
                         "RaftLog",
@@ -103,9 +116,9 @@ class MembershipSimulationTest {
                         ""),
                 new Mutant("the membership goes with the log", "Marks", ".setMembers(committed.toWire())", ""),
                 new Mutant(
-                        "a survivor passes over the witness",
+                        "a survivor passes over the pending replica",
                         "DeclaredLoss",
-                        "if (membership.hasWitness())",
+                        "if (membership.joint())",
                         "if (false)"),
                 new Mutant(
                         "a survivor's new partner is not put in the log",

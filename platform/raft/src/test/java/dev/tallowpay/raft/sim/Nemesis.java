@@ -1,8 +1,11 @@
 package dev.tallowpay.raft.sim;
 
+import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ final class Nemesis {
     Nemesis(Group group, boolean mountsForeignDisks) {
         this.group = group;
         foreignDisks = new ForeignDisks(group);
-        operator = new Operator(group);
+        operator = group.layout().seated() ? new SeatOperator(group) : new ListOperator(group);
         world = group.world();
         List<Runnable> all = List.of(
                 () -> restartLater(victim()),
@@ -54,6 +57,10 @@ final class Nemesis {
         while (faults.size() < 2) {
             all.stream().filter(fault -> world.chance(0.6)).forEach(faults::add);
         }
+        if (!group.layout().seated()) {
+            faults.add(() -> cutForAWhile(this::split));
+            faults.add(this::loseDiskOutOfSight);
+        }
         if (mountsForeignDisks) {
             faults.add(this::mountForeignDisk);
         }
@@ -70,9 +77,13 @@ final class Nemesis {
                 () -> operator.move(victim()),
                 () -> replace(victim()));
         changes.stream().filter(_ -> world.chance(0.7)).forEach(faults::add);
-        if (world.chance(0.5)) {
-            faults.add(() -> fillDisk(victim()));
+        if (operator instanceof ListOperator lists) {
+            faults.add(lists::resize);
+            if (world.chance(0.5)) {
+                faults.add(() -> lists.mislead(victim()));
+            }
         }
+        fillDisks();
         saboteur = new Saboteur(group, this::replace, victim -> {
             if (world.chance(0.4)) {
                 replace(victim);
@@ -81,6 +92,32 @@ final class Nemesis {
             }
         });
         return operator;
+    }
+
+    /** Adds full disks to the faults of half of the seeds. */
+    void fillDisks() {
+        if (world.chance(0.5)) {
+            faults.add(() -> fillDisk(victim()));
+        }
+    }
+
+    private void split() {
+        Map<Boolean, List<Integer>> sides =
+                group.machines().stream().map(Machine::self).collect(Collectors.partitioningBy(_ -> world.chance(0.5)));
+        sides.forEach((side, these) -> these.forEach(from -> sides.getOrDefault(!side, List.of())
+                .forEach(to -> group.network().cut(from, to))));
+    }
+
+    /** One replica forgets what it has promised, and cannot reach a peer that may remember it. */
+    private void loseDiskOutOfSight() {
+        Machine victim = group.machine(target == NOBODY ? anyNumber() : number());
+        int peer = group.machines().stream()
+                .filter(machine -> machine.is(Raft.State.CANDIDATE) || machine.is(Raft.State.LEADER))
+                .mapToInt(Machine::self)
+                .findFirst()
+                .orElseGet(this::anyNumber);
+        cutForAWhile(() -> group.network().cut(peer, victim.self()));
+        loseDisk(victim, world.chance(0.3));
     }
 
     private void fillDisk(Machine victim) {
@@ -163,6 +200,19 @@ final class Nemesis {
         group.machines().forEach(Machine::start);
     }
 
+    /** Unless the voters are too few to do without one, or some have no log to go by. */
+    void killOneForGood() {
+        Machine victim = victim();
+        if (group.judge().members().voters().size() == 5
+                && group.machines().stream()
+                                .filter(machine -> machine.image().log().last().index() == 0)
+                                .count()
+                        <= 1) {
+            group.remove(victim);
+            victim.destroy();
+        }
+    }
+
     /** Leaders are struck more often than their share. */
     private int number() {
         if (target != NOBODY && group.machines().contains(group.machine(target))) {
@@ -194,8 +244,11 @@ final class Nemesis {
 
     private boolean mayLoseTheDiskOf(Machine victim) {
         return !operator.replacing()
+                && group.machines().stream().noneMatch(Machine::diskMislaid)
                 && group.machines().stream()
-                        .allMatch(other -> !other.diskMislaid() && (other.equals(victim) || other.diskSound()));
+                                .filter(other -> !other.equals(victim) && !other.diskSound())
+                                .count()
+                        < group.layout().lostDisks();
     }
 
     private void mountForeignDisk() {

@@ -21,14 +21,18 @@ import java.util.stream.Stream;
 final class Obligations {
     private record Pipeline(int follower, long term, long number) {}
 
+    private record Grant(int peer, long term) {}
+
     private final int self;
     private final Raft raft;
     private final Storage log;
     private final Storage platter;
+    private final Judge.Promises earlier;
 
     private final Map<Integer, Report> reports = new HashMap<>();
-    private final Set<Long> termsWithAPreVote = new HashSet<>();
-    private final Set<Long> termsWithAVote = new HashSet<>();
+    private final Set<Grant> preVotes = new HashSet<>();
+    private final Set<Grant> votes = new HashSet<>();
+    private final Map<Grant, Long> echoedRounds = new HashMap<>();
     /** For each term, the last entry that any follower has acknowledged to this replica. */
     private final Map<Long, Long> acknowledged = new HashMap<>();
 
@@ -40,8 +44,12 @@ final class Obligations {
     private boolean admitted;
     private boolean rejoined;
     private long termAtAdmission;
+    private long ledTerm;
+    private long confirmedRound;
+    private long stoodInTerm;
 
-    Obligations(int self, Raft raft, Storage log, Storage platter) {
+    Obligations(int self, Raft raft, Storage log, Storage platter, Judge.Promises earlier) {
+        this.earlier = earlier;
         this.self = self;
         this.raft = raft;
         this.log = log;
@@ -70,9 +78,6 @@ final class Obligations {
         } else if (message.hasCanvass()) {
             incarnation = message.getCanvass().getIncarnation();
             Judge.require(raft.state() != Raft.State.REJOINING, "a replica stood before it had rejoined");
-            Judge.require(
-                    message.getCanvass().getPreVote() || termsWithAPreVote.contains(message.getTerm() - 1),
-                    "a replica raised the term without a pre-vote that was given to it");
         } else if (message.hasVote() && !message.getVote().getPreVote()) {
             Judge.require(message.getTerm() > termAtAdmission, "a replica voted in a term that it may have voted in");
         }
@@ -82,12 +87,16 @@ final class Obligations {
     void receives(int from, Message message) {
         if (message.hasReport() && message.getReport().getIncarnation() == incarnation) {
             reports.put(from, message.getReport());
-        } else if (message.getAppendReply().getAccepted()) {
+        } else if (message.hasAppendReply()) {
             AppendReply reply = message.getAppendReply();
+            echoedRounds.merge(new Grant(from, message.getTerm()), reply.getReadRound(), Math::max);
+            if (!reply.getAccepted()) {
+                return;
+            }
             acknowledged.merge(message.getTerm(), reply.getIndex(), Math::max);
             reached.merge(new Pipeline(from, message.getTerm(), reply.getPipeline()), reply.getIndex(), Math::max);
         } else if (message.hasVote() && message.getVote().getIncarnation() == incarnation) {
-            (message.getVote().getPreVote() ? termsWithAPreVote : termsWithAVote).add(message.getTerm());
+            (message.getVote().getPreVote() ? preVotes : votes).add(new Grant(from, message.getTerm()));
         }
     }
 
@@ -96,14 +105,31 @@ final class Obligations {
         if (!admitted && raft.admitted()) {
             admitted = true;
             termAtAdmission = raft.term();
-            Judge.require(toldOfALoss || heardEveryMember(), "a replica took part before every member had reported");
+            Judge.require(toldOfALoss || heardEnough(), "a replica took part before enough members had reported");
         }
         if (!rejoined && raft.state() != Raft.State.REJOINING) {
             rejoined = true;
             Judge.require(platter.ballot().term() >= termAtAdmission, "a replica rejoined before its term was durable");
         }
+        if (raft.state() == Raft.State.CANDIDATE && stoodInTerm < raft.term()) {
+            stoodInTerm = raft.term();
+            Judge.require(
+                    granted(preVotes, stoodInTerm - 1) || (toldOfALoss && anyIn(preVotes, stoodInTerm - 1)),
+                    "a replica raised the term without a quorum's pre-votes");
+        }
         if (raft.state() == Raft.State.LEADER) {
-            Judge.require(termsWithAVote.contains(raft.term()), "a replica leads without a vote that was given to it");
+            Judge.require(
+                    ledTerm == raft.term() || granted(votes, raft.term()), "a replica leads without a quorum's votes");
+            long round = raft.confirmedReadRound();
+            if (ledTerm < raft.term() || round > confirmedRound) {
+                ledTerm = raft.term();
+                confirmedRound = round;
+                Judge.require(
+                        Majorities.are(
+                                raft.membership(),
+                                id -> id == self || echoedRounds.getOrDefault(new Grant(id, ledTerm), 0L) >= round),
+                        "a read was confirmed by less than a quorum");
+            }
             Judge.require(
                     raft.membership().at().index() <= raft.openingIndex() || raft.commitIndex() >= raft.openingIndex(),
                     "a leader changed the members before its first entry was committed");
@@ -117,14 +143,35 @@ final class Obligations {
                 "a leader committed an entry of an earlier term by counting its copies");
     }
 
-    private boolean heardEveryMember() {
-        Membership latest = Stream.concat(
-                        Stream.of(raft.membership()),
-                        reports.values().stream().map(report -> Membership.of(report.getMembers())))
-                .max(Comparator.comparingLong(
-                                (Membership members) -> members.at().term())
-                        .thenComparingLong(members -> members.at().index()))
-                .orElseThrow();
-        return latest.members().stream().allMatch(member -> member == self || reports.containsKey(member));
+    private boolean granted(Set<Grant> grants, long term) {
+        return Majorities.are(raft.membership(), id -> id == self || grants.contains(new Grant(id, term)));
+    }
+
+    private static boolean anyIn(Set<Grant> grants, long term) {
+        return grants.stream().anyMatch(grant -> grant.term() == term);
+    }
+
+    /** All members have reported, or no quorum is left that could count a promise of an earlier run. */
+    private boolean heardEnough() {
+        Map<Integer, Report> later = new HashMap<>(reports);
+        later.values().removeIf(report -> report.getBarrierTerm() <= earlier.followed());
+        return membersBy(reports).members().stream().allMatch(member -> member == self || reports.containsKey(member))
+                || (Majorities.allInclude(membersBy(later), later::containsKey) && raft.term() >= earlier.voted());
+    }
+
+    /** Those of the best log. */
+    private Membership membersBy(Map<Integer, Report> heard) {
+        record Log(long term, long index, Membership members) {}
+        return Stream.concat(
+                        Stream.of(new Log(log.last().term(), log.last().index(), raft.membership())),
+                        heard.values().stream()
+                                .map(said -> new Log(
+                                        said.getLastTerm(), said.getLastIndex(), Membership.of(said.getMembers()))))
+                .max(Comparator.comparingLong(Log::term)
+                        .thenComparingLong(Log::index)
+                        .thenComparingLong(best -> best.members().at().term())
+                        .thenComparingLong(best -> best.members().at().index()))
+                .orElseThrow()
+                .members();
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * Aims at changes of membership, each of which takes one round trip. As one leaves the leader, it cuts a voter off, so
  * that the replicas disagree on who they are. Once the rest have gone on, one of them loses its disk or is declared lost,
  * and another is cut off in turn. Or it cuts everybody's power, so that each keeps another part of the change.
- * Or the leader is declared lost while there is a witness.
+ * Or the leader is declared lost while the membership is joint.
  */
 final class Saboteur {
     private final Group group;
@@ -46,7 +46,7 @@ final class Saboteur {
                         strike(change.getVoters(world.random().nextInt(change.getVotersCount())));
                     } else if (world.chance(zeal / 2)) {
                         world.after(world.between(0.3, 1), this::cutThePower);
-                    } else if (change.hasWitness() && world.chance(zeal / 2)) {
+                    } else if (change.hasPending() && world.chance(zeal / 2)) {
                         world.after(world.between(0.1, 1), () -> replaceIfListed(group.machine(letter.from())));
                     }
                 }

@@ -2,6 +2,7 @@ package dev.tallowpay.raft.sim;
 
 import dev.tallowpay.raft.Host;
 import dev.tallowpay.raft.Obstacle;
+import dev.tallowpay.raft.Placement;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
@@ -9,6 +10,7 @@ import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One run of one replica's process: the real core, hosted as the store hosts it, on a clock of its own. */
 final class Server implements Host {
@@ -41,7 +43,8 @@ final class Server implements Host {
         clockOffset = world.random().nextLong();
         raft = new Raft(
                 config, log, state.position(), lineage, this, world.random().split());
-        obligations = new Obligations(self, raft, log, log.platter());
+        obligations =
+                new Obligations(self, raft, log, log.platter(), group.judge().promisesOf(self));
         application = new Application(group.judge(), raft, log, this::nanos, state);
     }
 
@@ -65,6 +68,7 @@ final class Server implements Host {
     private void tickLater() {
         later((long) (Raft.TICK.toNanos() * world.random().nextDouble(0.5, 1.5) / clockRate), () -> {
             raft.tick();
+            check();
             tickLater();
         });
     }
@@ -131,6 +135,12 @@ final class Server implements Host {
         check();
     }
 
+    void declareLost(Set<Integer> lost) {
+        obligations.toldOfALoss();
+        raft.declareLost(lost);
+        check();
+    }
+
     /** A pause inside one step, as this process's clock sees it. */
     void skipClock(long nanos) {
         clockOffset += nanos;
@@ -161,8 +171,8 @@ final class Server implements Host {
     }
 
     @Override
-    public int preferredSeat() {
-        return Group.PREFERRED;
+    public Placement placement() {
+        return machine.placement();
     }
 
     @Override

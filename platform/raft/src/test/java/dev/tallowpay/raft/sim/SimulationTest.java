@@ -2,12 +2,9 @@ package dev.tallowpay.raft.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallowpay.raft.RaftConfig;
-import dev.tallowpay.raft.Witnesses;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +32,7 @@ class SimulationTest {
 
     @Test
     void noFaultLosesAWriteOrStalesAReadAndTheGroupAlwaysRecovers() {
-        List<Run> runs = runAll(Seeds.FIRST, Seeds.COUNT, self -> Witnesses.ALL);
+        List<Run> runs = runAll(Seeds.FIRST, Seeds.COUNT);
 
         assertThat(runs.stream().filter(run -> !run.failure().isEmpty()).limit(10))
                 .as("replay one with -Dsim.seeds=1 -Dsim.first=SEED")
@@ -53,7 +50,7 @@ class SimulationTest {
 
     @Test
     void theFaultsReachEveryMechanism() {
-        List<Run> runs = runAll(0, 100, self -> Witnesses.ALL);
+        List<Run> runs = runAll(0, 100);
 
         assertThat(List.<ToLongFunction<Run>>of(
                         Run::writes, Run::reads, Run::fenced, Run::elections, Run::disksLost, Run::snapshots))
@@ -61,14 +58,36 @@ class SimulationTest {
     }
 
     @Test
-    void withoutTheRejoinRuleAnAcknowledgedWriteIsLost() {
-        assertThat(lostWrites("no witness", self -> peer -> false)).isPositive();
+    void withoutTheRejoinRuleAnAcknowledgedWriteIsLost(@TempDir Path scratch) throws Exception {
+        Seeds.mustFind(askingOnly("nobody", "false"), LostWrites.class, scratch);
     }
 
     @Test
-    void askingOnlyAMajorityIsNotEnough() {
-        assertThat(lostWrites("one witness", self -> peer -> peer == (self + 1) % RaftConfig.REPLICAS))
-                .isPositive();
+    void askingOnlyAMajorityIsNotEnough(@TempDir Path scratch) throws Exception {
+        Seeds.mustFind(askingOnly("one peer", "from == (self + 1) % 3"), LostWrites.class, scratch);
+    }
+
+    /** All other peers seem to have answered, with nothing that it does not know. */
+    private static Mutant askingOnly(String whom, String asked) {
+        return new Mutant(
+                "a replica that starts asks " + whom,
+                "Rejoin",
+                "reports.credible(own, member.loss(), majority);",
+                "reports.credible(own, member.loss(), majority);"
+                        + " for (int from : member.host().peers()) if (!(" + asked + ")) heard.put(from,"
+                        + " new Heard(0, report(false).setBlank(true).build()));");
+    }
+
+    /** The same runs, in which only the damage itself counts. */
+    static final class LostWrites {
+        private LostWrites() {}
+
+        static String failureOf(long seed) {
+            Group group = group(seed);
+            group.judge().awaitDamage();
+            Run run = run(seed, group, new Nemesis(group, false));
+            return run.lostAWrite() ? run.failure() : "";
+        }
     }
 
     @Test
@@ -99,7 +118,7 @@ class SimulationTest {
         return LongStream.range(first, first + seeds)
                 .parallel()
                 .mapToObj(seed -> {
-                    Group group = group(seed, self -> Witnesses.ALL);
+                    Group group = group(seed);
                     change.accept(group);
                     return run(seed, group, new Nemesis(group, true));
                 })
@@ -123,7 +142,7 @@ class SimulationTest {
                 new Mutant("votes below the floor", "Rejoin", " && candidate.covers(floor)", ""),
                 new Mutant("stands below the floor", "Election", "rejoin.caughtUp() &&", "rejoin.informed() &&"),
                 new Mutant("caught up before the term is synced", "Rejoin", "log.durableTerm() >= highestTerm && ", ""),
-                new Mutant("old reports count", "Rejoin", "report.getIncarnation() == member.incarnation() && ", ""),
+                new Mutant("old reports count", "Rejoin", "report.getIncarnation() == member.incarnation()", "true"),
                 new Mutant("never asks again", "Rejoin", "!led && !caughtUp()", "!informed"),
                 new Mutant("old votes count", "Election", "vote.getIncarnation() != member.incarnation()", "false"),
                 new Mutant("votes twice", "Election", "votedFor == Ballot.NOBODY || votedFor == from", "true"),
@@ -131,14 +150,14 @@ class SimulationTest {
                 new Mutant(
                         "leader counts itself before sync",
                         "Leader",
-                        "Math.clamp(log.durable(),",
-                        "Math.clamp(log.last().index(),"),
+                        "onQuorum(log.durable(),",
+                        "onQuorum(log.last().index(),"),
                 new Mutant("commits earlier terms by count", "Leader", "onQuorum >= openingIndex", "true"),
                 new Mutant("match never goes back", "FollowerProgress", "match = 0;", ""),
                 new Mutant(
                         "reads unconfirmed",
                         "Leader",
-                        "Math.max(voters.getFirst().echoedRound(), voters.getLast().echoedRound())",
+                        "followers.onQuorum(readRound, FollowerProgress::echoedRound)",
                         "readRound"),
                 new Mutant(
                         "no fence",
@@ -156,46 +175,32 @@ class SimulationTest {
 
     @Test
     void aSeedReplaysExactly() {
-        assertThat(run(7, self -> Witnesses.ALL)).isEqualTo(run(7, self -> Witnesses.ALL));
-    }
-
-    private static long lostWrites(String variant, IntFunction<Witnesses> witnesses) {
-        List<Run> runs = LongStream.range(0, 1_000)
-                .parallel()
-                .mapToObj(seed -> {
-                    Group group = group(seed, witnesses);
-                    group.judge().awaitDamage();
-                    return run(seed, group, new Nemesis(group, false));
-                })
-                .toList();
-        long lost = runs.stream().filter(Run::lostAWrite).count();
-        System.out.printf("%s: %d of %d seeds lose an acknowledged write%n", variant, lost, runs.size());
-        return lost;
+        assertThat(run(7)).isEqualTo(run(7));
     }
 
     private static long total(List<Run> runs, ToLongFunction<Run> count) {
         return runs.stream().mapToLong(count).sum();
     }
 
-    private static List<Run> runAll(long first, long seeds, IntFunction<Witnesses> witnesses) {
+    private static List<Run> runAll(long first, long seeds) {
         return LongStream.range(first, first + seeds)
                 .parallel()
-                .mapToObj(seed -> run(seed, witnesses))
+                .mapToObj(seed -> run(seed))
                 .toList();
     }
 
     /** For {@link Mutant}, which calls it in another class loader. */
     static String failureOf(long seed) {
-        return run(seed, self -> Witnesses.ALL).failure();
+        return run(seed).failure();
     }
 
-    private static Run run(long seed, IntFunction<Witnesses> witnesses) {
-        Group group = group(seed, witnesses);
+    private static Run run(long seed) {
+        Group group = group(seed);
         return run(seed, group, new Nemesis(group, false));
     }
 
-    private static Group group(long seed, IntFunction<Witnesses> witnesses) {
-        return new Group(seed, seed % 2 == 0 ? 0 : 0.3, witnesses);
+    private static Group group(long seed) {
+        return new Group(seed, seed % 2 == 0 ? 0 : 0.3, Layout.SHARD);
     }
 
     private static Run run(long seed, Group group, Nemesis nemesis) {

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 final class World {
     static final long MILLIS = 1_000_000;
 
+    private static final int MOST_EVENTS = 200_000;
+
     private record Event(long at, long order, Runnable action) {}
 
     private final PriorityQueue<Event> events =
@@ -38,6 +40,7 @@ final class World {
     }
 
     void after(long nanos, Runnable action) {
+        Judge.require(events.size() < MOST_EVENTS, "a storm of messages");
         events.add(new Event(now + nanos, order++, action));
     }
 

@@ -1,8 +1,8 @@
 package dev.tallowpay.store.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.InPlace;
+import dev.tallowpay.raft.Placement;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Holder;
 import dev.tallowpay.rpc.Node;
@@ -28,7 +28,7 @@ final class Peers {
     private final int self;
 
     private Map<Integer, Peer> others = Map.of();
-    private int preferredLeader;
+    private Placement placement = new Holders(0);
     private @Nullable Peer ofOtherCluster;
 
     Peers(Node node, Seat seat) {
@@ -47,7 +47,7 @@ final class Peers {
         others = roster.holders(shard()).stream()
                 .filter(holder -> !holder.peer().equals(node.self()) && numberOf(holder) != self)
                 .collect(Collectors.toMap(Peers::numberOf, Holder::peer));
-        preferredLeader = roster.preferredLeader(shard());
+        placement = new Holders(roster.preferredLeader(shard()));
     }
 
     private static int numberOf(Holder holder) {
@@ -78,8 +78,8 @@ final class Peers {
         return Optional.ofNullable(ofOtherCluster);
     }
 
-    int preferredLeader() {
-        return preferredLeader;
+    Placement placement() {
+        return placement;
     }
 
     boolean send(int to, Message message) {

@@ -3,6 +3,7 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.raft.Host;
 import dev.tallowpay.raft.Obstacle;
 import dev.tallowpay.raft.Openings;
+import dev.tallowpay.raft.Placement;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.RaftConfig;
@@ -118,7 +119,7 @@ public final class Replica implements Role {
         applier = new Applier(state, log.base(), custody, watermark, settings.priority(), outvoted);
         catchUp = new CatchUp(applier.progress().applied().index(), loop.nanos(), applier::workInBackground);
         raft = new Raft(
-                new RaftConfig(peers.self(), folder.mayBegin(), settings.witnesses(), settings.patience()),
+                new RaftConfig(peers.self(), RaftConfig.DEFAULT_FOUNDERS, folder.mayBegin(), settings.patience()),
                 log,
                 applier.progress().applied(),
                 // What lies beyond the data comes again with the log, unless a restore has cut it off.
@@ -348,7 +349,7 @@ public final class Replica implements Role {
     /** Only once the replica has rejoined and has its vote is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return raft.seated() && !applier.damaged() && !log.holdsDamage();
+        return raft.holdsVote() && !applier.damaged() && !log.holdsDamage();
     }
 
     @Override
@@ -427,8 +428,8 @@ public final class Replica implements Role {
         }
 
         @Override
-        public int preferredSeat() {
-            return peers.preferredLeader();
+        public Placement placement() {
+            return peers.placement();
         }
 
         @Override

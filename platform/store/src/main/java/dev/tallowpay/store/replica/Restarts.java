@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.wire.Message;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,7 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.raft.Holders;
-import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.rpc.Console;
+import dev.tallowpay.rpc.Roster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -22,7 +21,7 @@ record SeatConsole(IntConsumer replaceBy, Console rest) implements Console {
         }
         int seat = words.size() == 3 ? Integer.parseInt(words.get(1)) : -1;
         int generation = words.size() == 3 ? Integer.parseInt(words.get(2)) : 0;
-        if (seat < 0 || seat >= RaftConfig.REPLICAS || generation < 1) {
+        if (seat < 0 || seat >= Roster.REPLICAS || generation < 1) {
             throw new IllegalArgumentException("replace takes a seat from 0 to 2, and a generation from 1: " + words);
         }
         replaceBy.accept(Holders.of(seat, generation));

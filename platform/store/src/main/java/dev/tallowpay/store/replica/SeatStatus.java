@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.raft.Holders;
 import dev.tallowpay.raft.Raft;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +25,9 @@ record SeatStatus(int generation, Hold hold, List<String> voters, List<String> a
     static final SeatStatus UNKNOWN = new SeatStatus(0, Hold.JOINING, List.of(), List.of(), Map.of());
 
     static SeatStatus of(Raft raft, Peers peers, DiskAges ages) {
-        Hold hold = raft.membership().fences(peers.self()) ? Hold.RETIRED : raft.seated() ? Hold.HELD : Hold.JOINING;
+        Hold hold = raft.membership().fences(peers.self(), peers.placement())
+                ? Hold.RETIRED
+                : raft.holdsVote() ? Hold.HELD : Hold.JOINING;
         return new SeatStatus(
                 Holders.generation(peers.self()),
                 hold,

@@ -2,7 +2,6 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
-import dev.tallowpay.raft.Witnesses;
 import dev.tallowpay.raft.log.Disk;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
@@ -108,12 +107,7 @@ final class TestReplica implements Node {
                     this,
                     folder,
                     new StoreSettings(
-                            dataDir,
-                            StoreSettings.in(dataDir).watermark(),
-                            disk,
-                            Witnesses.ALL,
-                            ApplyPriority.FIXED,
-                            patience),
+                            dataDir, StoreSettings.in(dataDir).watermark(), disk, ApplyPriority.FIXED, patience),
                     hooked(RocksStateMachine.open(dataDir.resolve("state"), 0, 1, metrics())),
                     SEGMENT_BYTES);
         } catch (IOException e) {

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Tells from their {@link Marks} whether two replicas hold different histories. */
-final class Kinship {
-    private Kinship() {}
+final class Divergence {
+    private Divergence() {}
 
     /** Never true of two replicas of one group, however old either's disk is, once both have a random opening. */
     static boolean strangers(Ancestry a, Ancestry b) {

@@ -1,10 +1,9 @@
 package dev.tallowpay.raft.sim;
 
-import dev.tallowpay.raft.Witnesses;
 import java.time.Duration;
 
 /** One seed of the simulation in which the members change. Its group has so little patience that most faults vote somebody out. */
-public record Reseating(
+public record ChangingMembers(
         long seed,
         String failure,
         long writes,
@@ -15,10 +14,14 @@ public record Reseating(
         long disksLost,
         long disksLostInReplace,
         long disksRefused) {
-    static Reseating run(long seed) {
+    static ChangingMembers run(long seed) {
+        return run(seed, Layout.SHARD);
+    }
+
+    static ChangingMembers run(long seed, Layout layout) {
         Duration patience = Duration.ofMillis(200 + 300 * (seed % 5));
-        Group group = new Group(seed, seed % 2 == 0 ? 0 : 0.3, _ -> Witnesses.ALL, patience);
-        Nemesis nemesis = new Nemesis(group, seed % 3 == 0);
+        Group group = new Group(seed, seed % 2 == 0 ? 0 : 0.3, layout.withPatience(patience));
+        Nemesis nemesis = new Nemesis(group, layout.seated() && seed % 3 == 0);
         Operator operator = nemesis.changeMembers();
         String failure = "";
         try {
@@ -33,7 +36,7 @@ public record Reseating(
             failure = e.toString();
         }
         Judge judge = group.judge();
-        return new Reseating(
+        return new ChangingMembers(
                 seed,
                 failure,
                 judge.lastAcknowledgedWrite(),

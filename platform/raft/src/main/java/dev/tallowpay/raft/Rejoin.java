@@ -128,7 +128,7 @@ public final class Rejoin {
                                         .setIncarnation(member.incarnation())
                                         .setBarrierTerm(barrier.term())));
             }
-            if (!informed) {
+            if (!informed && alone(log.membership())) {
                 reconsider();
             }
         }
@@ -150,7 +150,7 @@ public final class Rejoin {
     }
 
     private Report.Builder report(boolean leads) {
-        Position last = leads ? log.last() : log.at(Math.max(log.durable(), log.commit()));
+        Position last = leads ? log.last() : lastKept();
         return Report.newBuilder()
                 .setLastIndex(last.index())
                 .setLastTerm(last.term())
@@ -158,6 +158,10 @@ public final class Rejoin {
                 .setAncestry(log.ancestry())
                 .setMembers(log.membership().toWire())
                 .setAdmitted(informed);
+    }
+
+    private Position lastKept() {
+        return log.at(Math.max(log.durable(), log.commit()));
     }
 
     void onReport(int from, long term, Report report) {
@@ -198,12 +202,11 @@ public final class Rejoin {
 
     /** The latest membership is not always the right one: a later leader may have overwritten it. */
     private Membership membershipOf(Map<Integer, Heard> heard) {
-        List<Heard> all =
-                Stream.concat(Stream.of(ownReport()), heard.values().stream()).toList();
-        Position best = bestLog(all);
-        return all.stream()
-                .filter(said -> said.last().equals(best))
-                .map(Heard::membership)
+        Position own = lastKept();
+        Position best = bestLog(heard.values(), own);
+        Stream<Membership> reported =
+                heard.values().stream().filter(said -> said.last().equals(best)).map(Heard::membership);
+        return Stream.concat(best.equals(own) ? Stream.of(log.membership()) : Stream.empty(), reported)
                 .reduce(Membership::orLater)
                 .orElseThrow();
     }
@@ -218,9 +221,11 @@ public final class Rejoin {
 
     /** A lone voter's disk may be from before the group grew. Only a peer can say so, so each gets time to. */
     private boolean expectsPeers(Membership latest, Map<Integer, Heard> heard) {
-        return latest.members().equals(List.of(self))
-                && !heard.keySet().containsAll(member.host().peers())
-                && !waitedLongEnough();
+        return alone(latest) && !heard.keySet().containsAll(member.host().peers()) && !waitedLongEnough();
+    }
+
+    private boolean alone(Membership membership) {
+        return membership.members().equals(List.of(self));
     }
 
     private boolean waitedLongEnough() {
@@ -244,12 +249,8 @@ public final class Rejoin {
         return membership.members().contains(self) && membership.quorum().intersectedBy(heard::containsKey);
     }
 
-    private Heard ownReport() {
-        return new Heard(log.term(), report(false).build());
-    }
-
     private boolean contested(Membership latest, Map<Integer, Heard> heard) {
-        Heard own = ownReport();
+        Heard own = new Heard(log.term(), report(false).build());
         return Reports.contested(latest, voter -> voter == self ? own : heard.getOrDefault(voter, Heard.NOTHING));
     }
 
@@ -265,12 +266,12 @@ public final class Rejoin {
         obstacle = mayVoteEmpty || !latest.votes(self) ? null : allEmpty ? Obstacle.ALL_EMPTY : Obstacle.TWO_EMPTY;
     }
 
-    private static Position bestLog(Collection<Heard> reports) {
-        return reports.stream().map(Heard::last).reduce(Position.ORIGIN, (a, b) -> a.covers(b) ? a : b);
+    private static Position bestLog(Collection<Heard> reports, Position least) {
+        return reports.stream().map(Heard::last).reduce(least, (a, b) -> a.covers(b) ? a : b);
     }
 
     private void accept(Collection<Heard> peers) {
-        floor = bestLog(peers);
+        floor = bestLog(peers, Position.ORIGIN);
         if (!informed) {
             informed = true;
             long reported = peers.stream().mapToLong(Heard::term).max().orElse(0);

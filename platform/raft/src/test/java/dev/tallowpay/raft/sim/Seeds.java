@@ -15,7 +15,12 @@ final class Seeds {
     /** A planted bug gets no more seeds than the real core. */
     static void mustFind(Mutant mutant, Class<?> simulation, Path scratch)
             throws IOException, ReflectiveOperationException {
+        mustFind(mutant, simulation, BY_DEFAULT, scratch);
+    }
+
+    static void mustFind(Mutant mutant, Class<?> simulation, long seeds, Path scratch)
+            throws IOException, ReflectiveOperationException {
         mutant.assertFoundBy(
-                simulation, LongStream.range(0, BY_DEFAULT), Path.of("src/main/java/dev/tallowpay/raft"), scratch);
+                simulation, LongStream.range(0, seeds), Path.of("src/main/java/dev/tallowpay/raft"), scratch);
     }
 }

@@ -176,10 +176,10 @@ public final class Rejoin {
             return;
         }
         Ancestry own = log.ancestry();
-        // One history against another is never one replica's word against this one's.
+        // One peer's word is never enough to refuse a disk.
         int majority = Math.max(2, Quorum.majorityOf(log.membership().voters().size()));
         Map<Integer, Heard> heard = reports.credible(own, member.loss(), majority);
-        Optional<Obstacle> conflict = Reports.conflict(heard.values(), own, majority);
+        Optional<Obstacle> conflict = reports.conflict(heard.values(), own, majority);
         Membership latest = member.loss().applyTo(membershipOf(conflict.isEmpty() ? heard : Map.of()), heard.keySet());
         unheard = missing(latest, heard);
         Optional<Map<Integer, Heard>> basis = conflict.isPresent()

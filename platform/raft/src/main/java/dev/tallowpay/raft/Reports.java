@@ -4,6 +4,7 @@ import dev.tallowpay.raft.wire.Ancestry;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Report;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +17,8 @@ final class Reports {
     record Heard(long term, Report report) {
         static final Heard NOTHING = new Heard(0, Report.getDefaultInstance());
 
-        boolean strangerTo(Ancestry other) {
-            return Divergence.strangers(report.getAncestry(), other);
-        }
-
-        boolean strangerTo(Heard other) {
-            return strangerTo(other.report.getAncestry());
+        Ancestry ancestry() {
+            return report.getAncestry();
         }
 
         Position last() {
@@ -46,9 +43,13 @@ final class Reports {
         }
     }
 
-    private final Map<Integer, Heard> heard = new TreeMap<>();
+    private static final int MAX_COMPARED = 128;
 
+    private final Map<Integer, Heard> heard = new TreeMap<>();
     private final Map<Integer, Long> heardAt = new TreeMap<>();
+
+    /** Without a leader the same reports come every tick, and one comparison can take a million steps. */
+    private final Map<List<Ancestry>, Boolean> compared = new HashMap<>();
 
     static Map<Integer, Heard> only(Map<Integer, Heard> reports, BiPredicate<Integer, Heard> kept) {
         Map<Integer, Heard> some = new TreeMap<>(reports);
@@ -83,14 +84,22 @@ final class Reports {
         return credible;
     }
 
+    private boolean strangers(Heard peer, Ancestry other) {
+        if (compared.size() >= MAX_COMPARED) {
+            compared.clear();
+        }
+        return compared.computeIfAbsent(
+                List.of(peer.ancestry(), other), _ -> Divergence.strangers(peer.ancestry(), other));
+    }
+
     /** Peers that agree with this replica outvote a rival if one has been admitted, or if they and it are a majority. */
     private boolean outvoted(Heard rival, Ancestry own, int majority) {
         List<Heard> against = heard.values().stream()
-                .filter(peer -> peer.strangerTo(rival) && !peer.strangerTo(own))
+                .filter(peer -> strangers(peer, rival.ancestry()) && !strangers(peer, own))
                 .toList();
         return !rival.report().getAdmitted()
                 && (against.stream().anyMatch(peer -> peer.report().getAdmitted())
-                        || (rival.strangerTo(own) && against.size() + 1 >= majority));
+                        || (strangers(rival, own) && against.size() + 1 >= majority));
     }
 
     /**
@@ -107,13 +116,14 @@ final class Reports {
     }
 
     /** Empty if the replica and all these peers hold one history. */
-    static Optional<Obstacle> conflict(Collection<Heard> peers, Ancestry own, int majority) {
-        boolean peersAgree = peers.stream().noneMatch(peer -> peers.stream().anyMatch(peer::strangerTo));
-        long strangers = peers.stream().filter(peer -> peer.strangerTo(own)).count();
+    Optional<Obstacle> conflict(Collection<Heard> peers, Ancestry own, int majority) {
+        boolean peersAgree =
+                peers.stream().noneMatch(peer -> peers.stream().anyMatch(other -> strangers(peer, other.ancestry())));
+        long strangers = peers.stream().filter(peer -> strangers(peer, own)).count();
         if (peersAgree && strangers == 0) {
             return Optional.empty();
         }
-        boolean overruled = peers.stream().anyMatch(peer -> peer.report().getAdmitted() && peer.strangerTo(own));
+        boolean overruled = peers.stream().anyMatch(peer -> peer.report().getAdmitted() && strangers(peer, own));
         return Optional.of(overruled || (peersAgree && strangers >= majority) ? Obstacle.STRANGER : Obstacle.DISPUTED);
     }
 }

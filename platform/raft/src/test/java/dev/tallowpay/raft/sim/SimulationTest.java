@@ -140,7 +140,7 @@ class SimulationTest {
                         "highestTerm == log.term() ? log.ballot().votedFor() : Ballot.NOBODY"),
                 new Mutant("term not adopted", "Rejoin", "Math.max(reported, ", "Math.max(0, "),
                 new Mutant("votes below the floor", "Rejoin", " && candidate.covers(floor)", ""),
-                new Mutant("stands below the floor", "Election", "rejoin.caughtUp() &&", "rejoin.informed() &&"),
+                new Mutant("stands below the floor", "Election", "rejoin.caughtUp()", "rejoin.informed()"),
                 new Mutant("caught up before the term is synced", "Rejoin", "log.durableTerm() >= highestTerm && ", ""),
                 new Mutant("old reports count", "Rejoin", "report.getIncarnation() == member.incarnation()", "true"),
                 new Mutant("never asks again", "Rejoin", "!led && !caughtUp()", "!informed"),

@@ -47,8 +47,8 @@ final class ListOperator implements Operator {
     void resize() {
         List<Integer> next = new ArrayList<>(wanted);
         if (wanted.size() == 5 || (wanted.size() > smallest && world.chance(0.5))) {
-            next.remove(world.random().nextInt(next.size()));
-            next.remove(world.random().nextInt(next.size()));
+            dropAny(next);
+            dropAny(next);
         } else if (group.machines().size() + 2 <= MOST_MACHINES) {
             next.addAll(List.of(newcomer(), newcomer()));
         } else {
@@ -63,7 +63,7 @@ final class ListOperator implements Operator {
     void mislead(Machine machine) {
         List<Integer> others = new ArrayList<>(directory());
         while (others.size() > smallest && world.chance(0.7)) {
-            others.remove(world.random().nextInt(others.size()));
+            dropAny(others);
         }
         if (others.size() >= smallest) {
             machine.want(others);
@@ -79,6 +79,10 @@ final class ListOperator implements Operator {
             swap(lost);
             dismiss(lost);
         }
+    }
+
+    private void dropAny(List<Integer> replicas) {
+        replicas.remove(/* index */ world.random().nextInt(replicas.size()));
     }
 
     private void swap(Machine old) {

@@ -16,7 +16,7 @@ Raft can change members, but it assumes that a replica remembers them. Here a re
 | Raft's single-server change, moving through four voters | Well known; a move never has fewer than three voters | Quorums of three, in elections and in the commit path. And a change can commit on two disks, of which the one that is asked is neither |
 | **Two or three voters, with a witness in between** | A quorum is always two, so elections and commits stay as they were | For two round trips of a move the group survives no failure |
 
-Only the last was built. The third's flaw shows below, as the two bugs "in one step".
+Only the last was built, and later [made general](quorums.md). The third's flaw shows below, as the two bugs "in one step".
 
 ## The design
 

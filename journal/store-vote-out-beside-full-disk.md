@@ -10,7 +10,7 @@ The leader took its partner for fit if that had the commit index, which cannot p
 
 ## Fix
 
-`Seating` first appends the present membership again, and takes a vote away only when both remaining disks have stored that entry, within 5 s. This works in an idle group too, where no disk has yet been seen to fail. 0.4.0 applies such an entry like any change.
+`Reconfiguration` first appends the present membership again, and takes a vote away only when both remaining disks have stored that entry, within 5 s. This works in an idle group too, where no disk has yet been seen to fail. 0.4.0 applies such an entry like any change.
 
 **Test:** `StuckReplicaTest.nobodyIsVotedOutBesideAFullDiskEvenInAnIdleGroup`, for the leader's disk and the follower's.
 

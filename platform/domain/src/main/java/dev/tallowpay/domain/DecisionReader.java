@@ -51,9 +51,12 @@ record DecisionReader(Exchange exchange, Success success) implements Consumer<Sp
                 response.clear().setRejection(Rejection.newBuilder().setReason(Rejection.Reason.KEY_REUSED));
             case HISTORY_LOST -> response.setRejection(Rejection.newBuilder().setReason(Rejection.Reason.HISTORY_LOST));
             case BACKLOGGED -> {
-                // Not OVERLOADED: the shard still has room for other callers' writes.
-                exchange.refuse(Cause.UNFAIR);
-                return;
+                if (!decision.getCold()) {
+                    // Not OVERLOADED: the shard still has room for other callers' writes.
+                    exchange.refuse(Cause.UNFAIR);
+                    return;
+                }
+                response.setRejection(Rejection.newBuilder().setReason(Rejection.Reason.ORDER_NOT_SETTLED));
             }
             case APPLIED, UNRECOGNIZED ->
                 throw new IllegalStateException("unexpected decision " + decision.getStateValue());

@@ -10,10 +10,16 @@ import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Response;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.rpc.Service;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.api.StoreResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class PaymentsTest extends Shop {
@@ -115,6 +121,32 @@ class PaymentsTest extends Shop {
 
         assertThat(rejection(refund)).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
         settle();
+        assertThat(world.ask(refund).hasRefunded()).isTrue();
+    }
+
+    /** A refusal would make the gateway take the shard for overloaded, and hold back checkouts. */
+    @Test
+    void aRefundThatTheDiskHasNoRoomForIsAnsweredWithARejection() {
+        Request.Builder refund = Calls.refund(
+                merchant, "r", world.ask(buyTea("k", 1, 100)).getReceipt().getOrderId(), 100);
+        settle();
+        Host shard = world.shardOf(merchant);
+        Service healthy = Objects.requireNonNull(shard.handler);
+        Reply cold = Reply.Answer.of(StoreResponse.newBuilder()
+                .setDecision(Decision.newBuilder()
+                        .setState(Decision.State.BACKLOGGED)
+                        .setCold(true))
+                .build());
+        shard.handler = (call, done) -> {
+            if (call.as(StoreRequest.parser()).getTransaction().hasIfSoleCredit()) {
+                done.accept(cold);
+            } else {
+                healthy.call(call, done);
+            }
+        };
+
+        assertThat(rejection(refund)).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
+        shard.handler = healthy;
         assertThat(world.ask(refund).hasRefunded()).isTrue();
     }
 

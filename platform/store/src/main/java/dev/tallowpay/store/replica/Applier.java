@@ -1,5 +1,6 @@
 package dev.tallowpay.store.replica;
 
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.fence.Fence;
 import dev.tallowpay.raft.snapshot.FileCheck;
@@ -8,6 +9,8 @@ import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.ApplyPriority;
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.cut.CheckpointSource;
 import dev.tallowpay.store.digest.OutvotedStates;
 import dev.tallowpay.store.digest.Verdict;
@@ -70,6 +73,7 @@ final class Applier implements CheckpointSource {
     private final Watermark watermark;
     private final ApplyPriority priority;
     private final OutvotedStates outvotedStates;
+    private final LookAhead lookAhead;
     /** Its queue is bounded by {@link Delivery}. The thread ends by itself once work stops coming. */
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -114,6 +118,7 @@ final class Applier implements CheckpointSource {
         this.outvotedStates = outvotedStates;
         outvoted = outvotedStates.isMarked();
         torn = outvoted || !state.isOpen() || state.appliedIndex() < base.index();
+        lookAhead = new LookAhead(state, Clock.SYSTEM);
         damaged = torn;
         progress = torn ? new Progress(base, 0, base.index(), 0, false) : progressOf(state, true);
     }
@@ -131,6 +136,11 @@ final class Applier implements CheckpointSource {
         return state.anotherIn(folder);
     }
 
+    /** Does not wait for the thread. */
+    List<Fetch> fetchesFor(byte[] command) {
+        return state.fetchesFor(command);
+    }
+
     Progress progress() {
         return progress;
     }
@@ -139,6 +149,7 @@ final class Applier implements CheckpointSource {
      * Applies the entries, then answers the reads. The replies follow the order of the requests.
      *
      * @param through the last entry that was given, now or before
+     * @param cold is given each read that needs the disk, on this thread. Its reply is then only a placeholder
      * @param done is also told where the state stands, if the entries after that must be given again
      */
     void submit(
@@ -146,11 +157,13 @@ final class Applier implements CheckpointSource {
             List<Request> reads,
             long through,
             long logTimeMillis,
+            BiConsumer<Request, List<Fetch>> cold,
             BiConsumer<List<Reply>, OptionalLong> done) {
         execute(() -> {
             worker = Thread.currentThread();
             List<Reply> replies = new ArrayList<>();
             unlessTorn(() -> {
+                lookAhead.before(entries);
                 for (Committed committed : entries) {
                     // A few bytes of log can fill a buffer, so a backlog must wait for the disk. Callers' are bounded.
                     if (committed.index() > state.appliedIndex() + 1
@@ -161,7 +174,7 @@ final class Applier implements CheckpointSource {
                 }
                 boolean whole = state.appliedIndex() >= through;
                 if (whole) {
-                    answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), replies);
+                    answer(reads, Math.max(logTimeMillis, state.appliedTimeMillis()), cold, replies);
                 }
                 progress = progressOf(state, progress.hasRoom() && (whole || state.hasRoom()));
             });
@@ -280,15 +293,21 @@ final class Applier implements CheckpointSource {
         done.accept(progress.applied());
     }
 
-    private void answer(List<Request> reads, long logTimeMillis, List<Reply> replies) {
+    private void answer(
+            List<Request> reads, long logTimeMillis, BiConsumer<Request, List<Fetch>> cold, List<Reply> replies) {
         int bytes = 0;
         for (Request read : reads) {
             if (bytes >= ANSWER_BYTES) {
                 replies.add(NO_ROOM);
-            } else {
-                byte[] answer = state.read(read.call().body(), logTimeMillis);
+                continue;
+            }
+            try {
+                byte[] answer = state.read(read.call().body(), logTimeMillis, read.fetchesLeft() > 0);
                 bytes += answer.length;
                 replies.add(new Reply.Answer(answer));
+            } catch (NotInMemory e) {
+                cold.accept(read, e.fetches());
+                replies.add(NO_ROOM);
             }
         }
     }

@@ -4,9 +4,11 @@ import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.cold.Fetch;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -80,14 +82,16 @@ final class Delivery {
             List<Request> ready = reads.takeReady(delivered, now);
             if (!entries.isEmpty() || !ready.isEmpty()) {
                 jobs.addLast(behindSince);
+                IdentityHashMap<Request, List<Fetch>> cold = new IdentityHashMap<>(0);
                 applier.submit(
                         entries,
                         ready,
                         delivered,
                         logTimeMillis,
+                        cold::put,
                         (replies, stoppedAt) -> loop.execute(() -> {
                             stoppedAt.ifPresent(this::restartAfter);
-                            finish(entries, ready, replies);
+                            finish(entries, ready, replies, cold);
                         }));
             }
         }
@@ -108,15 +112,25 @@ final class Delivery {
         return entries;
     }
 
-    private void finish(List<Applier.Committed> entries, List<Request> ready, List<Reply> replies) {
+    private void finish(
+            List<Applier.Committed> entries,
+            List<Request> ready,
+            List<Reply> replies,
+            IdentityHashMap<Request, List<Fetch>> cold) {
         // Nearly all of this is other requests' work: one alone is applied in microseconds.
         long waited = clock.nanos() - jobs.removeFirst();
         List<Request> requests = new ArrayList<>(replies.size());
         entries.forEach(committed -> requests.addAll(committed.requests()));
         requests.addAll(ready);
         for (int i = 0; i < requests.size(); i++) {
-            requests.get(i).queued(waited);
-            backlog.reply(requests.get(i), replies.get(i));
+            Request request = requests.get(i);
+            request.queued(waited);
+            List<Fetch> fetches = cold.isEmpty() ? null : cold.get(request);
+            if (fetches == null) {
+                backlog.reply(request, replies.get(i));
+            } else {
+                reads.addAfter(fetches, request);
+            }
         }
     }
 }

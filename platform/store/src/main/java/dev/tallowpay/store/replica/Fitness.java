@@ -5,6 +5,7 @@ record Fitness(
         Applier applier,
         Reachability reachability,
         DiskWait diskWait,
+        ColdRequests cold,
         Intake intake,
         Delivery delivery,
         Ticker ticker) {
@@ -27,7 +28,7 @@ record Fitness(
         if (applier.damaged() || !applier.progress().hasRoom() || reachability.cutOffFromATier()) {
             return WITHOUT_ROOM_NANOS;
         }
-        boolean hampered = diskWait.lately() || reachability.cutOffFromANode();
+        boolean hampered = diskWait.lately() || cold.diskIsSlow() || reachability.cutOffFromANode();
         long lag = Math.max(hampered ? HAMPERED_NANOS : 0, intake.open() ? 0 : delivery.lagNanos());
         return Math.max(ticker.starvationNanos(), lag);
     }

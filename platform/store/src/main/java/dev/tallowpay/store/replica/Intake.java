@@ -9,8 +9,10 @@ import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Messenger;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.state.StateMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class Intake {
     private final Applier applier;
     private final Writes writes;
     private final Reads reads;
+    private final ColdRequests cold;
     private final Backlog backlog;
     private final RoundSpacing spacing;
     private final Loop loop;
@@ -39,11 +42,20 @@ final class Intake {
     private boolean closed;
 
     /** {@code wake} asks for another call to {@link #startRound}. */
-    Intake(Raft raft, Applier applier, Writes writes, Reads reads, Backlog backlog, Node node, Runnable wake) {
+    Intake(
+            Raft raft,
+            Applier applier,
+            Writes writes,
+            Reads reads,
+            ColdRequests cold,
+            Backlog backlog,
+            Node node,
+            Runnable wake) {
         this.raft = raft;
         this.applier = applier;
         this.writes = writes;
         this.reads = reads;
+        this.cold = cold;
         this.backlog = backlog;
         this.spacing = new RoundSpacing(node.roster(), node.self());
         this.loop = node.loop();
@@ -70,7 +82,7 @@ final class Intake {
         } else {
             gathered++;
             if (write) {
-                writes.add(request);
+                write(request);
             } else {
                 reads.add(request);
             }
@@ -87,6 +99,16 @@ final class Intake {
         wake.run();
     }
 
+    /** Entries are applied in order, so a write that would wait for the disk does that before it enters the log. */
+    private void write(Request write) {
+        List<Fetch> fetches = applier.fetchesFor(write.call().body());
+        if (fetches.isEmpty()) {
+            writes.add(write);
+        } else {
+            cold.await(write, true, fetches, writes::add);
+        }
+    }
+
     /** Whether the term in which requests were taken is over for this replica. */
     boolean deposed() {
         return ledTerm != 0 && (raft.term() != ledTerm || raft.state() != Raft.State.LEADER);
@@ -95,6 +117,7 @@ final class Intake {
     /** Forgets the term. Writes that are not with the state machine by now are unknown. */
     void resign() {
         writes.abandonProposed();
+        cold.refuseAll();
         ledTerm = 0;
         clock = null;
     }
@@ -107,6 +130,7 @@ final class Intake {
             clock = new LogClock(progress.timeMillis() * 1_000, loop.nanos());
         }
         if (clock == null || !open()) {
+            cold.refuseAll();
             writes.refuseWaiting();
             reads.refuseWaiting();
         } else if (writes.canPropose() || reads.needRound()) {

@@ -2,6 +2,7 @@ package dev.tallowpay.store.replica;
 
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.store.cold.Fetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,16 +16,23 @@ final class Reads {
 
     private final Raft raft;
     private final Backlog backlog;
+    private final ColdRequests cold;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private List<Request> waiting = new ArrayList<>();
 
-    Reads(Raft raft, Backlog backlog) {
+    Reads(Raft raft, Backlog backlog, ColdRequests cold) {
+        this.cold = cold;
         this.raft = raft;
         this.backlog = backlog;
     }
 
     void add(Request read) {
         waiting.add(read);
+    }
+
+    /** For a read that stopped for the disk. It then takes a new round, since the state may have been replaced meanwhile. */
+    void addAfter(List<Fetch> fetches, Request read) {
+        cold.await(read, false, fetches, this::add);
     }
 
     boolean needRound() {

@@ -72,6 +72,7 @@ public final class Replica implements Role {
     private final CatchUp catchUp;
     private final Raft raft;
     private final Backlog backlog = new Backlog();
+    private final ColdRequests cold;
     private final Reads reads;
     private final Intake intake;
     private final Delivery delivery;
@@ -135,8 +136,9 @@ public final class Replica implements Role {
         var gate = new FormatGate(
                 KnownCommands.OF_THIS_BUILD, () -> applier.progress().format(), raft::term);
         Writes writes = new Writes(node, raft, backlog, gate, metrics);
-        reads = new Reads(raft, backlog);
-        intake = new Intake(raft, applier, writes, reads, backlog, node, this::wake);
+        cold = new ColdRequests(backlog, loop, node.metrics(), this::wake);
+        reads = new Reads(raft, backlog, cold);
+        intake = new Intake(raft, applier, writes, reads, cold, backlog, node, this::wake);
         delivery = new Delivery(log, applier, writes, reads, backlog, loop, this::postEvenIfClosed);
         snapshots = new Snapshots(
                 folder,
@@ -151,7 +153,7 @@ public final class Replica implements Role {
                         new Scrub.Shelf(log::files, log::verify, (file, _) -> post(() -> log.condemn(file)))),
                 metrics::scrubbed);
         ticker = new Ticker(loop);
-        fitness = new Fitness(applier, reachability, diskWait, intake, delivery, ticker);
+        fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker);
         comparison = new Comparison(raft, peers, applier, intake, gate, loop, metrics);
         probation = new Probation(
                 node,
@@ -280,6 +282,7 @@ public final class Replica implements Role {
         ages.tick();
         comparison.tick();
         reachability.tick();
+        cold.tick();
         diskWait.tick(intake.open() ? applier.worker() : null);
         if (++ticks % 2 == 0) {
             applier.upkeep();
@@ -382,12 +385,12 @@ public final class Replica implements Role {
 
     @Override
     public void stop(Runnable stopped) {
-        handle(() -> {
+        handle(() -> cold.close(() -> handle(() -> {
             long giveUpAt = loop.nanos() + HANDOVER_TIMEOUT.toNanos();
             stopping = new Stopping(raft.state() == Raft.State.LEADER, raft.term(), giveUpAt, stopped);
             intake.close();
             raft.retire();
-        });
+        })));
     }
 
     /** A leader stays until an entry of its heir arrives: the heir may need its vote. */

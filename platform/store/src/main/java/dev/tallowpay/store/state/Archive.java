@@ -1,6 +1,7 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.store.cold.FetchCache;
 import dev.tallowpay.store.state.records.ArchiveRecord;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -25,6 +26,11 @@ final class Archive implements AutoCloseable {
         void run() throws IOException;
     }
 
+    /** Each cache has two generations, and there are three caches: under a tenth of the heap, and at most 48 MiB. */
+    private static final long FETCHED_BYTES =
+            Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+    private final FileAccess access = new FileAccess();
     private final Path folder;
     private final Hasher hasher;
     private final Journal journal;
@@ -47,10 +53,16 @@ final class Archive implements AutoCloseable {
     private Archive(Path folder, ArchiveRecord stored, int hashBits, Arena memory) {
         this.folder = folder;
         hasher = new Hasher(stored.getHashSeed(), hashBits);
-        journal = new Journal(new JournalFiles(folder, stored.getJournalFilesList()), stored.getJournalBytes(), memory);
-        keys = new HashIndex(folder, "keys", false, memory);
-        accounts = new HashIndex(folder, "accounts", true, memory);
-        references = new HashIndex(folder, "references", false, memory);
+        journal = new Journal(
+                new JournalFiles(folder, stored.getJournalFilesList()),
+                stored.getJournalBytes(),
+                access,
+                newFetchCache(),
+                memory);
+        FetchCache<HashIndex.Search, long[]> searches = newFetchCache();
+        keys = new HashIndex(folder, "keys", false, journal, access, searches, memory);
+        accounts = new HashIndex(folder, "accounts", true, journal, access, searches, memory);
+        references = new HashIndex(folder, "references", false, journal, access, searches, memory);
         indexes = List.of(keys, accounts, references);
         durable = stored;
         next = stored;
@@ -73,6 +85,14 @@ final class Archive implements AutoCloseable {
                     ? new DamageException(Path.of(missing.getFile()), "is missing")
                     : e;
         }
+    }
+
+    static <K, V> FetchCache<K, V> newFetchCache() {
+        return new FetchCache<>(FETCHED_BYTES);
+    }
+
+    FileAccess access() {
+        return access;
     }
 
     Hasher hasher() {

@@ -74,7 +74,12 @@ final class ContentsScan implements Scan {
                 Table table = new Table(database, memory);
                 record = Format.check(table, id);
                 origins = new Origins(table, record);
-                journal = new Journal(journalFiles, record.getArchive().getJournalBytes(), memory);
+                journal = new Journal(
+                        journalFiles,
+                        record.getArchive().getJournalBytes(),
+                        new FileAccess(),
+                        Archive.newFetchCache(),
+                        memory);
                 Contents contents = new Contents(sums, origins, hasher);
                 addSettlement(sums, table, record, step);
                 database.scanUncached(ownersBuckets(), (key, value) -> {

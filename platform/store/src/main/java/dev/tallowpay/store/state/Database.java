@@ -1,5 +1,7 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.state.WriteBuffer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,26 +9,39 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
 
 /**
  * What is on disk. RocksDB searches, checks and merges the table files; it gets each as a whole, so its
  * memtable and write-ahead log stay empty. One thread may add while another reads.
  */
 final class Database implements AutoCloseable {
+    private static final int LEAST_FETCHED_ROWS = 16;
+
     private final Path folder;
     private final MemoryBudget memory;
     private Rocks rocks;
+
+    /** Fetches hold it for reading, since a call into a closed RocksDB would crash the process. */
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+    private boolean closed;
 
     /** Why RocksDB may take no more tables until it has been opened again. */
     private volatile @Nullable Exception stoppedBy;
@@ -88,8 +103,7 @@ final class Database implements AutoCloseable {
             next.close();
             throw e;
         }
-        rocks.close();
-        rocks = next;
+        closeRocks(() -> rocks = next);
     }
 
     byte @Nullable [] get(byte[] key) {
@@ -102,16 +116,76 @@ final class Database implements AutoCloseable {
 
     /** Returns false if the visitor stopped it. */
     boolean scan(byte[] from, byte[] until, Visitor visitor) {
-        return walk(from, until, true, rows -> visitor.visit(rows.key(), rows.value()));
+        return walk(from, until, UnaryOperator.identity(), rows -> visitor.visit(rows.key(), rows.value()));
+    }
+
+    /** @throws NotInMemory unless the block cache has the answer */
+    byte @Nullable [] getCached(byte[] key) {
+        try (ReadOptions options = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
+            return rocks.db().get(options, key);
+        } catch (RocksDBException e) {
+            throw isUncached(e)
+                    ? new NotInMemory(Fetch.Kind.RECORD, () -> fetch(key))
+                    : new StorageException("cannot read", e);
+        }
+    }
+
+    /** @throws NotInMemory where the block cache ends. Its fetch reads twice as far */
+    boolean scanCached(byte[] from, byte[] until, Visitor visitor) {
+        int[] seen = {0};
+        try {
+            return walk(from, until, options -> options.setReadTier(ReadTier.BLOCK_CACHE_TIER), rows -> {
+                seen[0]++;
+                return visitor.visit(rows.key(), rows.value());
+            });
+        } catch (StorageException e) {
+            throw isUncached(e.getCause())
+                    ? new NotInMemory(Fetch.Kind.RECORD, () -> fetch(from, until, 2 * seen[0] + LEAST_FETCHED_ROWS))
+                    : e;
+        }
+    }
+
+    private static boolean isUncached(@Nullable Throwable failure) {
+        return failure instanceof RocksDBException e
+                && e.getStatus() != null
+                && e.getStatus().getCode() == Status.Code.Incomplete;
+    }
+
+    /** For any thread, at any time. It brings the value into the block cache. */
+    byte @Nullable [] fetch(byte[] key) {
+        return ifOpen(() -> get(key));
+    }
+
+    /** The same for a range, or its first rows. */
+    void fetch(byte[] from, byte[] until, int rows) {
+        int[] left = {rows};
+        ifOpen(() -> walk(from, until, UnaryOperator.identity(), _ -> --left[0] > 0));
+    }
+
+    private <T> @Nullable T ifOpen(Supplier<@Nullable T> read) {
+        closing.readLock().lock();
+        try {
+            return closed ? null : read.get();
+        } finally {
+            closing.readLock().unlock();
+        }
     }
 
     /** Like {@link #scan}, but for more than the cache should hold. */
     boolean scanKeys(byte[] prefix, Predicate<byte[]> visitor) {
-        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.key()));
+        return walk(
+                prefix,
+                StorageKeys.endOf(prefix),
+                options -> options.setFillCache(false),
+                rows -> visitor.test(rows.key()));
     }
 
     boolean scanValues(byte[] prefix, Predicate<byte[]> visitor) {
-        return walk(prefix, StorageKeys.endOf(prefix), false, rows -> visitor.test(rows.value()));
+        return walk(
+                prefix,
+                StorageKeys.endOf(prefix),
+                options -> options.setFillCache(false),
+                rows -> visitor.test(rows.value()));
     }
 
     /** For each of these prefixes, which are in order. One iterator serves all, so that no index block is read twice. */
@@ -141,11 +215,11 @@ final class Database implements AutoCloseable {
         return rows.isValid() && Arrays.compareUnsigned(rows.key(), key) < 0;
     }
 
-    private boolean walk(byte[] from, byte[] until, boolean cached, Predicate<RocksIterator> visitor) {
+    private boolean walk(
+            byte[] from, byte[] until, UnaryOperator<ReadOptions> settings, Predicate<RocksIterator> visitor) {
         try (Slice bound = new Slice(until);
-                ReadOptions options =
-                        new ReadOptions().setIterateUpperBound(bound).setFillCache(cached);
-                RocksIterator rows = rocks.db().newIterator(options)) {
+                ReadOptions options = new ReadOptions();
+                RocksIterator rows = rocks.db().newIterator(settings.apply(options.setIterateUpperBound(bound)))) {
             for (rows.seek(from); rows.isValid(); rows.next()) {
                 if (!visitor.test(rows)) {
                     return false;
@@ -209,7 +283,18 @@ final class Database implements AutoCloseable {
 
     @Override
     public void close() {
-        rocks.close();
+        closeRocks(() -> closed = true);
+    }
+
+    /** Waits for the fetches under way. None begins until {@code next} has run. */
+    private void closeRocks(Runnable next) {
+        closing.writeLock().lock();
+        try {
+            rocks.close();
+            next.run();
+        } finally {
+            closing.writeLock().unlock();
+        }
     }
 
     /** The writer drops its file from the page cache, where the newest data is wanted most. This brings it back. */

@@ -86,6 +86,16 @@ final class HeadCache {
         return value;
     }
 
+    /**
+     * For any thread, and only a hint: it compares a part of the key's hash, in an index that may be changing.
+     *
+     * @throws IllegalStateException once the cache's memory has been closed
+     */
+    boolean mayHave(byte[] key) {
+        long hash = StorageKeys.hash(key);
+        return candidate(bucket(hash), hash) >= 0;
+    }
+
     /** Reads where these keys are, a step at a time for all of them, so that the misses of the processor's cache overlap. */
     void prefetch(List<byte[]> keys) {
         long[] places = new long[keys.size()];

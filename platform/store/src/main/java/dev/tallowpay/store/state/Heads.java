@@ -9,7 +9,7 @@ record Heads(Table table, HeadCache cache, KeyHashes hashes, ShardKeyFilter filt
     private static final byte[] NONE = {};
 
     HeadRecord get(byte[] key) {
-        if (hashes.coversHeads() && !filter.mayContain(StorageKeys.shortHash(key))) {
+        if (hasNone(key)) {
             return HeadRecord.getDefaultInstance();
         }
         byte[] head = cache.get(key);
@@ -17,7 +17,32 @@ record Heads(Table table, HeadCache cache, KeyHashes hashes, ShardKeyFilter filt
             head = Objects.requireNonNullElse(table.get(key), NONE);
             cache.put(key, head);
         }
-        return Records.parse(HeadRecord.parser(), head);
+        return noted(key, Records.parse(HeadRecord.parser(), head));
+    }
+
+    /** A hint for any thread. */
+    boolean mayBeOnDisk(byte[] key) {
+        return !cache.mayHave(key) && !hasNone(key);
+    }
+
+    /** A hint for any thread, about a head that has been used since the start. */
+    boolean mayHaveSeparateRows(byte[] key) {
+        return filter.mayContain(markOfSeparateRows(key));
+    }
+
+    private boolean hasNone(byte[] key) {
+        return hashes.coversHeads() && !filter.mayContain(StorageKeys.shortHash(key));
+    }
+
+    private HeadRecord noted(byte[] key, HeadRecord head) {
+        if (head.getRowsMovedOut()) {
+            filter.add(markOfSeparateRows(key));
+        }
+        return head;
+    }
+
+    private static int markOfSeparateRows(byte[] key) {
+        return ~StorageKeys.shortHash(key);
     }
 
     /** With a head that was saved elsewhere; null deletes. */
@@ -31,7 +56,7 @@ record Heads(Table table, HeadCache cache, KeyHashes hashes, ShardKeyFilter filt
     }
 
     void put(byte[] key, HeadRecord record, boolean first) {
-        put(key, record.toByteArray(), first);
+        put(key, noted(key, record).toByteArray(), first);
     }
 
     private void put(byte[] key, byte[] head, boolean first) {

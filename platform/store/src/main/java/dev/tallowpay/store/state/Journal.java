@@ -1,5 +1,8 @@
 package dev.tallowpay.store.state;
 
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.FetchCache;
+import dev.tallowpay.store.cold.NotInMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -12,14 +15,21 @@ import java.util.function.ObjLongConsumer;
 final class Journal implements AutoCloseable {
     static final long NOWHERE = -1;
 
+    /** A payment on the heap, with its key. */
+    private static final int FACT_BYTES = 512;
+
     private final JournalFiles files;
+    private final FileAccess access;
+    private final FetchCache<Long, Fact> fetched;
     private final Packer record = new Packer();
     private final Packer frame = new Packer();
     private Pages filling;
     private Pages flushing;
     private long length;
 
-    Journal(JournalFiles files, long length, Arena memory) {
+    Journal(JournalFiles files, long length, FileAccess access, FetchCache<Long, Fact> fetched, Arena memory) {
+        this.access = access;
+        this.fetched = fetched;
         this.files = files;
         this.length = length;
         this.filling = new Pages(memory);
@@ -48,9 +58,51 @@ final class Journal implements AutoCloseable {
         return position;
     }
 
+    /** Whether the fact there is not yet known to be in the files. */
+    boolean isBuffered(long position) {
+        return position >= length - filling.size() - flushing.size();
+    }
+
+    /** @throws NotInMemory if it is in the files, which may not be read just now */
     Fact read(long position) {
+        if (isBuffered(position)) {
+            return read(position, this::bytesAt);
+        }
+        Fact fact = fetched.get(position);
+        if (fact != null) {
+            return fact;
+        }
+        if (access.memoryOnly()) {
+            throw new NotInMemory(Fetch.Kind.RECORD, () -> fetch(position));
+        }
+        long start = System.nanoTime();
+        fact = readFlushed(position);
+        access.readSince(start);
+        return fact;
+    }
+
+    /** Like {@link #readFlushed}, and keeps the fact for {@link #read}. */
+    Fact fetch(long position) {
+        Fact fact = fetched.get(position);
+        if (fact == null) {
+            fact = readFlushed(position);
+            fetched.put(position, fact, FACT_BYTES);
+        }
+        return fact;
+    }
+
+    /** For any thread. The fact must be in the files, as all are that a run lists. */
+    Fact readFlushed(long position) {
+        return read(position, (at, count) -> {
+            byte[] bytes = new byte[count];
+            files.read(at, ByteBuffer.wrap(bytes));
+            return bytes;
+        });
+    }
+
+    private Fact read(long position, Frames.Bytes from) {
         try {
-            return Frames.read(position, this::bytesAt, files);
+            return Frames.read(position, from, files);
         } catch (IOException e) {
             throw new StorageException("cannot read the journal", e);
         }

@@ -15,6 +15,11 @@ final class Page<T> {
         this.limit = Math.min(Integer.toUnsignedLong(limit), StoreLimits.PAGE_ITEMS);
     }
 
+    /** How many more items it may take. */
+    long room() {
+        return limit - items.size();
+    }
+
     boolean isFull() {
         return items.size() >= limit || bytes >= StoreLimits.PAGE_BYTES;
     }

@@ -49,7 +49,7 @@ final class PaidKeys {
         return found;
     }
 
-    private static @Nullable Payment confirm(Fact fact, byte[] storageKey) {
+    static @Nullable Payment confirm(Fact fact, byte[] storageKey) {
         if (!(fact instanceof Payment payment) || payment.debit() == null) {
             return null;
         }

@@ -5,6 +5,8 @@ import dev.tallowpay.store.api.Condition;
 import dev.tallowpay.store.api.Found;
 import dev.tallowpay.store.api.Read;
 import dev.tallowpay.store.api.Row;
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.NotInMemory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,8 +16,16 @@ final class Reads {
 
     static List<Found> find(Owner owner, List<Read> reads) {
         List<Found> found = new ArrayList<>(reads.size());
+        List<Fetch> missing = new ArrayList<>();
         for (Read read : reads) {
-            found.add(find(owner, read));
+            try {
+                found.add(find(owner, read));
+            } catch (NotInMemory e) {
+                missing.addAll(e.fetches());
+            }
+        }
+        if (!missing.isEmpty()) {
+            throw new NotInMemory(missing);
         }
         return found;
     }

@@ -1,6 +1,9 @@
 package dev.tallowpay.store.state;
 
+import com.google.protobuf.WireFormat;
 import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.cold.Fetch;
 import dev.tallowpay.store.digest.Scans;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.state.records.ShardRecord;
@@ -32,6 +35,7 @@ public final class RocksStateMachine implements StateMachine {
             Archive archive,
             Arena memory,
             Shard shard,
+            CommandFetches fetches,
             Flusher flusher,
             Warmup warmup,
             KeyLoader keyLoader,
@@ -54,7 +58,7 @@ public final class RocksStateMachine implements StateMachine {
     private final MemoryBudget budget;
     private final int hashBits;
     private final StateMetrics metrics;
-    private @Nullable Opened opened;
+    private volatile @Nullable Opened opened;
     private long appliedAtNanos = System.nanoTime();
 
     /** It is not yet open. */
@@ -130,8 +134,31 @@ public final class RocksStateMachine implements StateMachine {
     }
 
     @Override
-    public byte[] read(byte[] query, long logTimeMillis) {
-        return opened().shard().read(query, logTimeMillis).toByteArray();
+    public byte[] read(byte[] query, long logTimeMillis, boolean memoryOnly) {
+        Storage storage = opened().fetches().storage();
+        int kind = query.length == 0 ? 0 : WireFormat.getTagFieldNumber(query[0]);
+        storage.setMemoryOnly(
+                memoryOnly && kind != StoreRequest.PULL_FIELD_NUMBER && kind != StoreRequest.SHIP_AGAIN_FIELD_NUMBER);
+        try {
+            return opened().shard().read(query, logTimeMillis).toByteArray();
+        } finally {
+            storage.setMemoryOnly(false);
+        }
+    }
+
+    @Override
+    public List<Fetch> fetchesFor(byte[] command) {
+        Opened now = opened;
+        try {
+            return now == null ? List.of() : now.fetches().of(command);
+        } catch (IllegalStateException closedMeanwhile) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public long diskWaitNanos() {
+        return opened().fetches().storage().diskWaitNanos();
     }
 
     @Override
@@ -146,6 +173,7 @@ public final class RocksStateMachine implements StateMachine {
                 opened().database().sizeBytes() + opened().archive().sizeBytes(),
                 opened().shard().backlogs(logTimeMillis),
                 hasRoom);
+        metrics.fileReads(opened().archive().access().takeReads());
         metrics.warming(!opened().warmup().isOver());
         return hasRoom;
     }
@@ -301,7 +329,16 @@ public final class RocksStateMachine implements StateMachine {
                 keyLoader.close();
                 warmup.close();
             });
-            return new Opened(database, archive, memory, shard, flusher, warmup, keyLoader, new Scans());
+            return new Opened(
+                    database,
+                    archive,
+                    memory,
+                    shard,
+                    new CommandFetches(storage, database, shard::mayHold),
+                    flusher,
+                    warmup,
+                    keyLoader,
+                    new Scans());
         } catch (IOException | StorageException e) {
             if (archive != null) {
                 archive.close();

@@ -292,6 +292,11 @@ final class Shard {
         }
     }
 
+    /** A hint for any thread, by the owner's key. */
+    boolean mayHold(byte[] owner) {
+        return holdings.placement().shardOfSlot(StorageKeys.slot(owner)) == holdings.number();
+    }
+
     OldSpellings spellings() {
         return spellings;
     }

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.state;
 
 import dev.tallowpay.store.api.StoreRequest;
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.NotInMemory;
 import dev.tallowpay.store.digest.wire.StateReport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,8 +59,20 @@ public interface StateMachine extends AutoCloseable {
      * Answers from everything applied so far.
      *
      * @param logTimeMillis the leader's log time now, for leases and ages
+     * @param memoryOnly throw {@link NotInMemory} rather than wait for the disk. A relay's reads ignore it, since they
+     *     take leases as they go
      */
-    byte[] read(byte[] query, long logTimeMillis);
+    byte[] read(byte[] query, long logTimeMillis, boolean memoryOnly);
+
+    default byte[] read(byte[] query, long logTimeMillis) {
+        return read(query, logTimeMillis, false);
+    }
+
+    /** What applying a command now would probably have to read from disk. Any thread may ask, and never waits. */
+    List<Fetch> fetchesFor(byte[] command);
+
+    /** How long commands and queries have waited for the disk since the state was opened. */
+    long diskWaitNanos();
 
     /**
      * Does the upkeep that is due, such as starting a flush. Call it about ten times a second.

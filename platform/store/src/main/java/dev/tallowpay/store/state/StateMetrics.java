@@ -14,6 +14,7 @@ final class StateMetrics {
     private final Gauge blocked;
     private final Gauge warming;
     private final Counter vainSearches;
+    private final Counter fileReads;
 
     StateMetrics(PrometheusRegistry registry) {
         backlog = gauge(registry, "outbox_sends", "Sends to other shards that are not acknowledged yet");
@@ -21,6 +22,11 @@ final class StateMetrics {
         disk = gauge(registry, "state_disk_bytes", "Size of the state's files");
         blocked = gauge(registry, "state_blocked", "1 while the disk is too full or too slow to take writes");
         warming = gauge(registry, "caches_warming", "1 while the caches are being filled after a start");
+        fileReads = Counter.builder()
+                .name("tallowpay_store_unfetched_reads")
+                .help("Reads of the journal and its indexes that the applying thread made itself")
+                .withoutExemplars()
+                .register(registry);
         vainSearches = Counter.builder()
                 .name("tallowpay_store_vain_key_searches")
                 .help("Searches for a new key that the filters could not rule out")
@@ -30,6 +36,10 @@ final class StateMetrics {
 
     void warming(boolean underWay) {
         warming.set(underWay ? 1 : 0);
+    }
+
+    void fileReads(long count) {
+        fileReads.inc(count);
     }
 
     void searchedInVain() {

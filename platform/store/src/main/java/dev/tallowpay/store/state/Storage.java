@@ -32,4 +32,13 @@ record Storage(
                 new ShardKeyFilter(budget.keyFilterBytes(), memory),
                 new Effects());
     }
+
+    void setMemoryOnly(boolean memoryOnly) {
+        table.access().setMemoryOnly(memoryOnly);
+        archive.access().setMemoryOnly(memoryOnly);
+    }
+
+    long diskWaitNanos() {
+        return table.access().diskWaitNanos() + archive.access().diskWaitNanos();
+    }
 }

@@ -13,6 +13,7 @@ final class Table {
     private static final int SCAN_STEP_KEYS = 256;
 
     private final Database database;
+    private final FileAccess access = new FileAccess();
     private WriteBuffer filling;
 
     /** Empty unless a flush is under way. */
@@ -26,12 +27,25 @@ final class Table {
         this.flushing = new WriteBuffer(memory);
     }
 
+    FileAccess access() {
+        return access;
+    }
+
     byte @Nullable [] get(byte[] key) {
         Write write = filling.get(key);
         if (write == null) {
             write = flushing.get(key);
         }
-        return write == null ? database.get(key) : write.value();
+        if (write != null) {
+            return write.value();
+        }
+        if (access.memoryOnly()) {
+            return database.getCached(key);
+        }
+        long start = System.nanoTime();
+        byte[] value = database.get(key);
+        access.readSince(start);
+        return value;
     }
 
     void put(byte[] key, byte[] value) {
@@ -71,10 +85,12 @@ final class Table {
 
     /** Returns false if the visitor stopped it. */
     private boolean merge(byte[] start, byte[] end, NavigableMap<byte[], Write> buffered, Visitor visitor) {
-        boolean wantsMore = database.scan(start, end, (key, value) -> {
+        Visitor merging = (key, value) -> {
             boolean overwritten = buffered.containsKey(key);
             return drain(buffered.headMap(key, true), visitor) && (overwritten || visitor.visit(key, value));
-        });
+        };
+        boolean wantsMore =
+                access.memoryOnly() ? database.scanCached(start, end, merging) : database.scan(start, end, merging);
         return wantsMore && drain(buffered, visitor);
     }
 

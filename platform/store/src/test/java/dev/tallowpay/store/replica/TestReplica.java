@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -68,6 +69,13 @@ final class TestReplica implements Node {
 
     /** Runs on the apply thread before each call of the state machine, and may hold it up or fail it. */
     volatile StateHook beforeState = _ -> {};
+
+    /** Makes each call of the state machine, and may change its result. */
+    volatile StateWrapper aroundState = (_, _, call) -> call.call();
+
+    interface StateWrapper {
+        Object around(StateMachine state, String method, Callable<Object> call) throws Exception;
+    }
 
     interface StateHook {
         void before(String method) throws IOException;
@@ -118,12 +126,16 @@ final class TestReplica implements Node {
     private StateMachine hooked(StateMachine state) {
         InvocationHandler calls = (_, method, arguments) -> {
             beforeState.before(method.getName());
-            try {
-                Object result = method.invoke(state, arguments);
-                return method.getName().equals("indexOf") ? (Object) ((long) result - snapshotsFallShortBy) : result;
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
+            return aroundState.around(state, method.getName(), () -> {
+                try {
+                    Object result = method.invoke(state, arguments);
+                    return method.getName().equals("indexOf")
+                            ? (Object) ((long) result - snapshotsFallShortBy)
+                            : result;
+                } catch (InvocationTargetException e) {
+                    throw e.getCause() instanceof Exception cause ? cause : e;
+                }
+            });
         };
         return (StateMachine)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {StateMachine.class}, calls);

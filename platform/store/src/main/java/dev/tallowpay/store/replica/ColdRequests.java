@@ -1,0 +1,144 @@
+package dev.tallowpay.store.replica;
+
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Reply;
+import dev.tallowpay.store.api.Decision;
+import dev.tallowpay.store.api.StoreResponse;
+import dev.tallowpay.store.cold.Fetch;
+import dev.tallowpay.store.cold.Fetchers;
+import dev.tallowpay.store.cold.Lane;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's requests that wait for the disk, while others go past them. A write waits here before it enters the log, and
+ * a read between two tries. So any of them can still be refused. Use on the loop.
+ */
+final class ColdRequests {
+    private static final Reply OVERLOADED = new Reply.Refused(Cause.OVERLOADED);
+
+    /** A refusal would lower the concurrency limit that refunds share with checkouts. An answer does not. */
+    private static final Reply COLD = Reply.Answer.of(StoreResponse.newBuilder()
+            .setDecision(
+                    Decision.newBuilder().setState(Decision.State.BACKLOGGED).setCold(true))
+            .build());
+
+    private static final Duration DRAIN_TIME = Duration.ofSeconds(1);
+
+    private record Watched(Fetchers fetchers, DiskWait diskWait) {}
+
+    private final Backlog backlog;
+    private final Loop loop;
+    private final Runnable wake;
+    private final Counter counter;
+    private final Map<Lane, Watched> lanes = new EnumMap<>(Lane.class);
+    private final IdentityHashMap<Request, CompletableFuture<Fetchers.Outcome>> waiting = new IdentityHashMap<>();
+    private boolean closed;
+    private @Nullable Runnable onDrained;
+
+    /** {@code wake} is run when a request has gone on. */
+    ColdRequests(Backlog backlog, Loop loop, PrometheusRegistry metrics, Runnable wake) {
+        this.backlog = backlog;
+        this.loop = loop;
+        this.wake = wake;
+        counter = Counter.builder()
+                .name("tallowpay_store_cold_requests")
+                .help("Requests that needed data from disk, and whether it was fetched or they were refused")
+                .labelNames("lane", "result")
+                .withoutExemplars()
+                .register(metrics);
+        for (Lane lane : EnumSet.complementOf(EnumSet.of(Lane.LOG))) {
+            lanes.put(lane, new Watched(new Fetchers(lane, Clock.SYSTEM), new DiskWait()));
+            counter.initLabelValues(lane.label(), "fetched");
+            counter.initLabelValues(lane.label(), "refused");
+        }
+    }
+
+    /** Gives the request, which the backlog has admitted, to {@code next} after the fetches; or else replies to it. */
+    void await(Request request, boolean write, List<Fetch> fetches, Consumer<Request> next) {
+        if (closed) {
+            backlog.refuse(request, Cause.UNAVAILABLE);
+            return;
+        }
+        Lane lane = Lane.of(request.call().context().flow(), write, fetches);
+        Fetchers fetchers = Objects.requireNonNull(lanes.get(lane)).fetchers();
+        if (!fetchers.takesMore()) {
+            counter.labelValues(lane.label(), "refused").inc();
+            backlog.reply(request, lane == Lane.REFUNDS ? COLD : OVERLOADED);
+            return;
+        }
+        counter.labelValues(lane.label(), "fetched").inc();
+        CompletableFuture<Fetchers.Outcome> fetching = fetchers.run(fetches);
+        waiting.put(request, fetching);
+        // Not thenAcceptAsync, which would keep a failure from the loop's own handler.
+        fetching.thenAccept(outcome -> loop.execute(() -> {
+            if (waiting.remove(request) != null) {
+                // Only this queue is the checkouts' own. Warm requests of the flow do not share the others.
+                request.queued(lane == Lane.PAYMENTS ? outcome.queuedNanos() : 0);
+                next.accept(request.afterFetch(outcome.failed()));
+                wake.run();
+                if (waiting.isEmpty()) {
+                    drained();
+                }
+            }
+        }));
+    }
+
+    void tick() {
+        long now = loop.nanos();
+        refuse(request -> request.expiredAt(now), Cause.EXPIRED);
+        lanes.values().forEach(lane -> lane.diskWait().tick(lane.fetchers().busyThread()));
+    }
+
+    /** Whether the disk has lately kept a lane waiting for long. */
+    boolean diskIsSlow() {
+        return lanes.values().stream().anyMatch(lane -> lane.diskWait().lately());
+    }
+
+    /** They were let in under one term's checks, and must not go on under another's. */
+    void refuseAll() {
+        refuse(_ -> true, Cause.UNAVAILABLE);
+    }
+
+    /** Takes no more, and runs {@code next} once those that wait have gone on, or have had their time. */
+    void close(Runnable next) {
+        closed = true;
+        onDrained = next;
+        if (waiting.isEmpty()) {
+            drained();
+        } else {
+            loop.after(DRAIN_TIME, this::drained);
+        }
+    }
+
+    private void drained() {
+        Runnable next = onDrained;
+        onDrained = null;
+        if (next != null) {
+            next.run();
+        }
+    }
+
+    private void refuse(Predicate<Request> which, Cause cause) {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        for (Request request : waiting.keySet().stream().filter(which).toList()) {
+            Objects.requireNonNull(waiting.remove(request)).cancel(false);
+            backlog.refuse(request, cause);
+        }
+    }
+}

@@ -18,6 +18,7 @@
     <module>platform/rpc</module>
     <module>platform/files</module>
     <module>platform/raft</module>
+    <module>platform/control</module>
     <module>platform/store-api</module>
     <module>platform/store</module>
     <module>platform/domain</module>

@@ -29,7 +29,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- The store's tests plant bugs too. -->
+        <!-- Other modules plant bugs too, and simulate logs. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -38,6 +38,7 @@
             </goals>
             <configuration>
               <includes>
+                <include>dev/tallowpay/raft/sim/MemoryLog.class</include>
                 <include>dev/tallowpay/raft/sim/Mutant.class</include>
               </includes>
               <!-- Maven looks for this jar even in a build that skips the tests. -->

@@ -1,0 +1,106 @@
+package dev.tallowpay.control.leader;
+
+import static dev.tallowpay.control.state.RefusedException.refuseIf;
+
+import dev.tallowpay.control.plan.HostChooser;
+import dev.tallowpay.control.plan.Seats;
+import dev.tallowpay.control.state.Cluster;
+import dev.tallowpay.control.state.Draft;
+import dev.tallowpay.control.state.RefusedException;
+import dev.tallowpay.control.state.StateMachine;
+import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Heartbeat;
+import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.control.wire.ReplicaReport;
+import dev.tallowpay.control.wire.Request;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Declares replicas lost on an operator's word. Unlike a repair it needs no leader in their groups, which then do
+ * without them even after a cold start. That is safe only if the others' disks are not old, so nothing does it unasked.
+ */
+record Replacement(Observations heard) {
+    void run(Draft draft, Request.Replace request) {
+        for (int id : request.getNodesList()) {
+            refuseIf(id <= 0 || id >= draft.state().getNextId(), "the cluster has never had node %s", id);
+            // A node that is lost or gone was replaced by an earlier copy of this request.
+            draft.node(id).filter(node -> node.getStage() != Node.Stage.LOST).ifPresent(node -> {
+                refuseIf(!node.hasSeat(), "%s holds no data; start it, or move it with 'apply'", Cluster.name(node));
+                requireSurvivors(draft, node, request.getAcceptLoss());
+                declare(draft, node, request.getHost());
+            });
+        }
+    }
+
+    /**
+     * A seat that has a successor already keeps it. Without a better place a new one waits for the old host, and the
+     * group serves one short meanwhile.
+     */
+    private void declare(Draft draft, Node lost, String hostName) {
+        if (Cluster.stays(lost)) {
+            giveSuccessor(draft, lost, hostName);
+        }
+        draft.put(lost.toBuilder().setStage(Node.Stage.LOST));
+        draft.because("%s of %s is declared lost", Cluster.name(lost), lost.getHost());
+    }
+
+    private void giveSuccessor(Draft draft, Node lost, String hostName) {
+        Host old = draft.hostOf(lost);
+        if (!hostName.isEmpty()) {
+            Seats.moveTo(draft, lost, chosenHost(draft, lost, hostName));
+        } else if ((heard.answers(old) && draft.isWelcome(lost)) || !new Successors(draft, heard).choose(lost)) {
+            Seats.moveTo(draft, lost, old);
+        }
+    }
+
+    /** The rule on zones gives way only when no host that keeps it is left. The seat moves on once there is one. */
+    private Host chosenHost(Draft draft, Node lost, String name) {
+        Host host = draft.host(name)
+                .filter(known -> known.getTiersList().contains(lost.getTier()))
+                .orElseThrow(() -> new RefusedException("no host '%s' takes the %s tier; add it with 'apply'"
+                        .formatted(name, Cluster.label(lost.getTier()))));
+        HostChooser chooser = new HostChooser(draft);
+        Group group = draft.groupOf(lost);
+        if (!chooser.allows(group, lost.getSeat().getNumber(), host)) {
+            chooser.forSeat(group, lost.getSeat().getNumber(), heard::answers).ifPresent(better -> {
+                throw new RefusedException("on %s, one zone or host would have the majority of %s; choose %s"
+                        .formatted(name, Cluster.name(group.getId()), better.getName()));
+            });
+        }
+        return host;
+    }
+
+    private void requireSurvivors(Cluster cluster, Node lost, boolean acceptLoss) {
+        Group group = cluster.groupOf(lost);
+        String name = Cluster.name(group.getId());
+        List<Node> survivors = cluster.replicas(group.getId()).stream()
+                .filter(node -> !node.equals(lost) && node.getStage() != Node.Stage.LOST && heard.answers(node))
+                .toList();
+        List<ReplicaReport> reports = survivors.stream()
+                .flatMap(node -> heard.of(node).stream())
+                .map(Heartbeat::getReplica)
+                .toList();
+        List<Integer> members = reports.stream()
+                .reduce((one, other) -> StateMachine.isAhead(other.getApplied(), one.getApplied()) ? other : one)
+                .map(ReplicaReport::getMembersList)
+                .orElse(List.of());
+        refuseIf(members.isEmpty(), "no other replica of %s answers with its data; start one", name);
+        Set<Integer> missing = new HashSet<>(members);
+        survivors.forEach(node -> missing.remove(node.getSeat().getReplica()));
+        // Either one of a pair holds all that the pair has committed.
+        int dispensable = members.size() == 2 ? 1 : (members.size() - 1) / 2;
+        refuseIf(
+                missing.size() > dispensable,
+                "%s cannot go on without %s and the others that do not answer; start them, on empty folders if need be",
+                name,
+                Cluster.name(lost));
+        refuseIf(
+                !acceptLoss && reports.stream().anyMatch(ReplicaReport::getLacksHistory),
+                "another replica of %s has an old disk; let it catch up, or add --accept-loss to give up what only %s has",
+                name,
+                Cluster.name(lost));
+    }
+}

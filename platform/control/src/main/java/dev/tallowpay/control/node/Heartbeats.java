@@ -1,0 +1,101 @@
+package dev.tallowpay.control.node;
+
+import static dev.tallowpay.control.state.Timing.HEARTBEAT_NANOS;
+
+import dev.tallowpay.control.io.Environment;
+import dev.tallowpay.control.state.Views;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Confirmation;
+import dev.tallowpay.control.wire.Endpoint;
+import dev.tallowpay.control.wire.Envelope;
+import dev.tallowpay.control.wire.Heartbeat;
+import dev.tallowpay.control.wire.HeartbeatReply;
+import dev.tallowpay.control.wire.Response;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A process's side of its talk with the control group. It reports to the leader, and takes newer views from any member. */
+final class Heartbeats {
+    private static final System.Logger LOG = System.getLogger(Heartbeats.class.getName());
+
+    private final Environment env;
+    private final Contact contact;
+    private final ViewCache cache;
+
+    private long dueAt;
+    /** Set by each answer of a leader and cleared by each heartbeat, so that after a miss all members are asked. */
+    private @Nullable Endpoint leader;
+
+    private boolean leaderIsBehind;
+    private String refusal = "";
+
+    Heartbeats(Environment env, Contact contact, ViewCache cache) {
+        this.env = env;
+        this.contact = contact;
+        this.cache = cache;
+        dueAt = env.now();
+    }
+
+    boolean isDue() {
+        return env.now() - dueAt >= 0;
+    }
+
+    void send(Heartbeat.Builder heartbeat) {
+        dueAt = env.now() + HEARTBEAT_NANOS;
+        cache.save();
+        ClusterState view = cache.view();
+        heartbeat.setVersion(view.getVersion()).setSavedVersion(cache.savedVersion());
+        if (view.hasIdentity()) {
+            heartbeat.setIdentity(view.getIdentity());
+        }
+        if (leaderIsBehind) {
+            heartbeat.setNewerView(view);
+        }
+        (leader == null ? contact.members(view) : List.of(leader))
+                .forEach(member -> env.send(member, Envelope.newBuilder().setHeartbeat(heartbeat)));
+        leader = null;
+        leaderIsBehind = false;
+    }
+
+    /** Returns the confirmation that came with it, if one did. */
+    Optional<Confirmation> receive(Envelope envelope) {
+        if (envelope.getRequest().hasInspect()) {
+            respond(envelope, "");
+        }
+        if (!envelope.hasHeartbeatReply()) {
+            return Optional.empty();
+        }
+        HeartbeatReply reply = envelope.getHeartbeatReply();
+        cache.offer(reply.getView());
+        if (!Views.sameCluster(reply.getIdentity(), cache.view().getIdentity())) {
+            refused(envelope.getFrom().getAddress() + " belongs to another cluster");
+            return Optional.empty();
+        }
+        if (reply.getLeads()) {
+            leader = envelope.getFrom();
+            leaderIsBehind = reply.getVersion() < cache.view().getVersion();
+            refused(reply.getRefusal());
+        }
+        return reply.hasConfirmation() ? Optional.of(reply.getConfirmation()) : Optional.empty();
+    }
+
+    void respond(Envelope asked, String refusal) {
+        Response.Builder response = Response.newBuilder()
+                .setId(asked.getRequest().getId())
+                .setRefusal(refusal)
+                .setState(cache.view());
+        env.send(asked.getFrom(), Envelope.newBuilder().setResponse(response));
+    }
+
+    private void refused(String reason) {
+        if (!reason.isEmpty() && !reason.equals(refusal)) {
+            LOG.log(System.Logger.Level.WARNING, "the control group refuses this process: {0}", reason);
+        }
+        refusal = reason;
+    }
+
+    String refusal() {
+        return refusal;
+    }
+}

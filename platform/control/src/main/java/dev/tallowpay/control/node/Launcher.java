@@ -1,0 +1,19 @@
+package dev.tallowpay.control.node;
+
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Node;
+import java.util.Set;
+
+/** Starts and stops a host's processes. No call waits for one. */
+public interface Launcher {
+    /** The ids of the nodes that are running, whoever started them. One that is stopping still counts. */
+    Set<Integer> running();
+
+    /**
+     * The node gets the view to {@linkplain ViewCache#install install}. Data of another store group that is left in its
+     * folder is set aside, and never deleted.
+     */
+    void start(Node node, ClusterState view);
+
+    void stop(int node);
+}

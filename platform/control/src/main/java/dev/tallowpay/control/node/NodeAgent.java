@@ -1,0 +1,109 @@
+package dev.tallowpay.control.node;
+
+import dev.tallowpay.control.io.Environment;
+import dev.tallowpay.control.state.Cluster;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.ClusterStateOrBuilder;
+import dev.tallowpay.control.wire.Envelope;
+import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Heartbeat;
+import dev.tallowpay.control.wire.LeaderReport;
+import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.control.wire.ReplicaReport;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Ties one node to the control group. It passes each view on, does what that asks of the node, and reports. */
+public final class NodeAgent {
+    private final int id;
+    private final ViewCache cache;
+    private final Heartbeats heartbeats;
+    private final NodeProcess process;
+    private ClusterState followed = ClusterState.getDefaultInstance();
+
+    /** The process is given the cached view at the first tick. */
+    public NodeAgent(Environment env, Contact contact, int id, ViewCache cache, NodeProcess process) {
+        this.id = id;
+        this.cache = cache;
+        this.process = process;
+        heartbeats = new Heartbeats(env, contact, cache);
+    }
+
+    /** Call at least ten times a second. */
+    public void tick() {
+        follow();
+        if (heartbeats.isDue()) {
+            Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                    .setNode(id)
+                    .setReady(process.ready())
+                    .setNewestFormat(process.newestFormat());
+            process.replica().ifPresent(replica -> {
+                ReplicaReport report = replica.report();
+                heartbeat.setReplica(report);
+                Cluster cluster = new Cluster(followed);
+                cluster.node(id)
+                        .ifPresent(self -> instruct(cluster, self.getSeat().getGroup(), replica, report));
+            });
+            heartbeats.send(heartbeat);
+        }
+    }
+
+    public void receive(Envelope envelope) {
+        heartbeats.receive(envelope).ifPresent(confirmation -> {
+            if (process.replica().orElse(null) instanceof StoreReplica store) {
+                store.confirm(confirmation);
+            }
+        });
+        follow();
+    }
+
+    private void follow() {
+        ClusterState view = cache.view();
+        if (view.equals(followed)) {
+            return;
+        }
+        followed = view;
+        Optional<Node> self = new Cluster(view).node(id).filter(node -> node.getStage() != Node.Stage.LOST);
+        if (view.getFormat() > process.newestFormat()) {
+            process.leave("the cluster is at format %s, which this build does not know".formatted(view.getFormat()));
+        } else if (self.isPresent()) {
+            process.follow(view, self.get());
+        } else if (id < view.getNextId()) {
+            process.leave("the cluster no longer has this node");
+        }
+    }
+
+    private static void instruct(Cluster cluster, int group, Replica replica, ReplicaReport report) {
+        Set<Integer> lost = cluster.replicas(group).stream()
+                .filter(node -> node.getStage() == Node.Stage.LOST)
+                .map(node -> node.getSeat().getReplica())
+                .collect(Collectors.toCollection(TreeSet::new));
+        replica.declareLost(lost);
+        if (report.hasLeader() && replica instanceof StoreReplica store) {
+            instruct(cluster, group, store, report.getLeader());
+        }
+    }
+
+    private static void instruct(Cluster cluster, int group, StoreReplica store, LeaderReport done) {
+        ClusterStateOrBuilder view = cluster.state();
+        if (done.getTokenFloor() < view.getTokenKeys().getFloor()) {
+            store.raiseTokenFloor(view.getTokenKeys().getFloor());
+        }
+        if (done.getFormat() < view.getFormat()) {
+            store.raiseFormat(view.getFormat());
+        }
+        if (view.getMove().getSource() == group
+                && done.getLastMove() < view.getMove().getId()) {
+            store.give(view.getMove());
+        }
+        for (Group other : cluster.storeGroups(any -> !done.getClosedList().contains(any.getId()))) {
+            if (other.getId() != group && other.getStage() == Group.Stage.DETACHING) {
+                store.detach(other.getId(), cluster.slots());
+            } else if (other.getId() == group && other.getStage() == Group.Stage.CLOSING) {
+                store.close();
+            }
+        }
+    }
+}

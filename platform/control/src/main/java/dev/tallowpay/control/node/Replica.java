@@ -1,0 +1,12 @@
+package dev.tallowpay.control.node;
+
+import dev.tallowpay.control.wire.ReplicaReport;
+import java.util.Set;
+
+/** A member of a Raft group, as the agent in its own process sees it. */
+public interface Replica {
+    ReplicaReport report();
+
+    /** The replicas that operators have declared gone, in place of any earlier word. It is said at each heartbeat. */
+    void declareLost(Set<Integer> replicas);
+}

@@ -1,0 +1,112 @@
+package dev.tallowpay.control.plan;
+
+import static dev.tallowpay.control.state.Cluster.CONTROL_GROUP;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.control.state.Draft;
+import dev.tallowpay.control.state.Keys;
+import dev.tallowpay.control.state.RefusedException;
+import dev.tallowpay.control.state.SlotTable;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.Identity;
+import dev.tallowpay.control.wire.KeyKind;
+import dev.tallowpay.control.wire.KeyRing;
+import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.control.wire.Predecessor;
+import dev.tallowpay.control.wire.Seat;
+import dev.tallowpay.control.wire.Spec;
+import dev.tallowpay.control.wire.Tier;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Makes charters. A charter is the view with which hosts start a new control group, whose first entry then makes it the
+ * cluster's state. It starts no other node.
+ */
+public final class Charters {
+
+    /** A lost control group may have decided things that no survivor has heard of. Their numbers are left unused. */
+    private static final int LEAP = 10_000;
+
+    private Charters() {}
+
+    /** For a new cluster. */
+    public static ClusterState found(Spec spec, ByteString linkKey, int format, RandomGenerator random) {
+        Draft draft = new Draft(ClusterState.getDefaultInstance());
+        draft.edit()
+                .setIdentity(Identity.newBuilder().setIncarnation(random.nextLong() | 1))
+                .setNextId(1)
+                .setFormat(format)
+                .setLinkKeys(Keys.ringOf(List.of(linkKey)));
+        Specs.adopt(draft, spec);
+        Seats.found(draft, CONTROL_GROUP, _ -> true);
+        int groups = Specs.storeGroups(draft);
+        IntStream.range(0, groups).forEach(group -> Seats.found(draft, group, _ -> true));
+        draft.put(SlotTable.founding(groups));
+        return draft.edit().setNextGroup(groups).build();
+    }
+
+    /**
+     * For a cluster whose control group has lost its majority. It gets a new identity and a new token key, so neither a
+     * node nor a caller can take it for the old one, should that still be running somewhere.
+     *
+     * @param newest the newest view that could be found
+     * @param survivors the names of the hosts that are left
+     */
+    public static ClusterState recover(ClusterState newest, Set<String> survivors, RandomGenerator random) {
+        Draft draft = new Draft(newest);
+        draft.edit()
+                .setFounded(false)
+                .setVersion(newest.getVersion() + LEAP)
+                .setNextId(newest.getNextId() + LEAP)
+                .setPredecessor(Predecessor.newBuilder()
+                        .setIdentity(newest.getIdentity())
+                        .setVersion(newest.getVersion()))
+                .setIdentity(newest.getIdentity().toBuilder().setIncarnation(random.nextLong() | 1));
+        int key = Keys.newest(newest.getTokenKeys()) + LEAP;
+        Keys.put(draft, KeyKind.TOKEN, Keys.withFloor(newest.getTokenKeys(), key));
+        draft.remove(draft.group(CONTROL_GROUP).orElseThrow());
+        // One member needs no other host to be reachable. The group widens by itself once it leads.
+        Host host = new HostChooser(draft)
+                .forNode(Tier.CONTROL, candidate -> survivors.contains(candidate.getName()))
+                .orElseThrow(() -> new RefusedException("no host that answers may run the control group"));
+        draft.edit()
+                .addGroups(
+                        Group.newBuilder().setId(CONTROL_GROUP).setFounders(1).setSeats(1));
+        draft.add(
+                Node.newBuilder()
+                        .setTier(Tier.CONTROL)
+                        .setSeat(Seat.newBuilder().setGroup(CONTROL_GROUP)),
+                host);
+        return draft.edit().build();
+    }
+
+    /**
+     * The first entry. The cluster's id and token key are drawn only now, so a cluster that is begun again from a copy
+     * of a charter is another cluster, and accepts no token of the first.
+     */
+    public static Draft firstEntry(ClusterState charter, RandomGenerator random) {
+        Draft draft = new Draft(charter);
+        if (charter.getIdentity().getCluster() == 0) {
+            draft.edit().setSalt(Keys.draw(random)).getIdentityBuilder().setCluster(random.nextLong() | 1);
+        }
+        KeyRing tokens = charter.getTokenKeys();
+        if (Keys.accepted(tokens).isEmpty()) {
+            int version = Math.max(1, tokens.getFloor());
+            Keys.put(
+                    draft,
+                    KeyKind.TOKEN,
+                    tokens.toBuilder()
+                            .addKeys(Keys.key(version, Keys.draw(random)))
+                            .setCurrent(version));
+        }
+        draft.put(draft.group(CONTROL_GROUP).orElseThrow().toBuilder().setStage(Group.Stage.SERVING));
+        draft.edit().setFounded(true);
+        draft.because("founded");
+        return draft;
+    }
+}

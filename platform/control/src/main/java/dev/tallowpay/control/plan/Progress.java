@@ -1,0 +1,82 @@
+package dev.tallowpay.control.plan;
+
+import static dev.tallowpay.control.state.Cluster.CONTROL_GROUP;
+
+import dev.tallowpay.control.state.Cluster;
+import dev.tallowpay.control.state.SlotTable;
+import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.Move;
+import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.control.wire.TierSize;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** What separates a cluster from its spec, in words for the operator. */
+public final class Progress {
+    private Progress() {}
+
+    public static List<Host> awaitedHosts(Cluster cluster) {
+        return cluster.state().getHostsList().stream()
+                .filter(host -> host.getTiersCount() > 0 && !host.getJoined())
+                .toList();
+    }
+
+    /** How many slots the group has over its share. A group that is to go has no share. */
+    public static int surplus(Cluster cluster, Group group) {
+        List<Group> staying = cluster.storeGroups(Progress::stays);
+        int rank = staying.indexOf(group);
+        int share = rank < 0 ? 0 : SlotTable.SLOTS / staying.size() + (rank < SlotTable.SLOTS % staying.size() ? 1 : 0);
+        return cluster.slots().slotsOf(group.getId()).cardinality() - share;
+    }
+
+    public static boolean stays(Group group) {
+        return group.getStage() == Group.Stage.FOUNDING || group.getStage() == Group.Stage.SERVING;
+    }
+
+    public static boolean isMisplaced(Cluster cluster, Node node) {
+        return node.hasSeat()
+                ? !new HostChooser(cluster)
+                        .allows(cluster.groupOf(node), node.getSeat().getNumber(), cluster.hostOf(node))
+                : !cluster.isWelcome(node);
+    }
+
+    public static List<String> outstanding(Cluster cluster) {
+        List<String> lines = new ArrayList<>();
+        awaitedHosts(cluster).forEach(host -> lines.add("host %s has yet to join".formatted(host.getName())));
+        for (Node node : cluster.nodes(_ -> true)) {
+            if (node.getStage() != Node.Stage.SERVING || isMisplaced(cluster, node)) {
+                String stage = node.getStage() == Node.Stage.SERVING ? "to move" : lower(node.getStage());
+                lines.add("%s on %s is %s".formatted(Cluster.name(node), node.getHost(), stage));
+            }
+        }
+        for (TierSize size : cluster.state().getSpec().getTiersList()) {
+            List<Node> nodes = cluster.nodes(size.getTier());
+            long spares = nodes.stream().filter(Node::getSpare).count();
+            if (spares != size.getSpare() || nodes.size() - spares != size.getNodes()) {
+                lines.add("the %s tier has %s nodes and %s spares"
+                        .formatted(Cluster.label(size.getTier()), nodes.size() - spares, spares));
+            }
+        }
+        for (Group group : cluster.state().getGroupsList()) {
+            String name = Cluster.name(group.getId());
+            if (group.getStage() != Group.Stage.SERVING) {
+                lines.add(name + " is " + lower(group.getStage()));
+            } else if (group.getSeats() < Specs.seats(cluster, Cluster.tierOf(group))) {
+                lines.add("%s has %s replicas".formatted(name, group.getSeats()));
+            } else if (group.getId() != CONTROL_GROUP && surplus(cluster, group) > 0) {
+                lines.add("%s has %s slots to hand over".formatted(name, surplus(cluster, group)));
+            }
+        }
+        if (cluster.state().hasMove()) {
+            Move move = cluster.state().getMove();
+            lines.add("slots are moving from store group %s to %s".formatted(move.getSource(), move.getTarget()));
+        }
+        return lines;
+    }
+
+    private static String lower(Enum<?> stage) {
+        return stage.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tallowpay.control.state;
+
+import dev.tallowpay.control.wire.ClusterStateOrBuilder;
+import dev.tallowpay.control.wire.Endpoint;
+import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Host;
+import dev.tallowpay.control.wire.Node;
+import dev.tallowpay.control.wire.Seat;
+import dev.tallowpay.control.wire.Tier;
+import dev.tallowpay.control.wire.TierSize;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Answers questions about one state of a cluster. */
+public class Cluster {
+    public static final int CONTROL_GROUP = -1;
+    public static final List<Tier> STATELESS_TIERS = List.of(Tier.GATEWAY, Tier.PRICING, Tier.LEDGER);
+
+    private final ClusterStateOrBuilder state;
+
+    public Cluster(ClusterStateOrBuilder state) {
+        this.state = state;
+    }
+
+    public static String label(Tier tier) {
+        return tier.name().toLowerCase(Locale.ROOT);
+    }
+
+    public static String name(Node node) {
+        return label(node.getTier()) + "-" + node.getIndex();
+    }
+
+    public static String name(int group) {
+        return group == CONTROL_GROUP ? "the control group" : "store group " + group;
+    }
+
+    public static Tier tierOf(Group group) {
+        return group.getId() == CONTROL_GROUP ? Tier.CONTROL : Tier.STORE;
+    }
+
+    /** How many of its replicas a group can do without. */
+    public static int minority(Group group) {
+        return (group.getSeats() - 1) / 2;
+    }
+
+    /** Whether its seat, if it has one, is still meant for it. */
+    public static boolean stays(Node node) {
+        return node.getStage() == Node.Stage.STARTING || node.getStage() == Node.Stage.SERVING;
+    }
+
+    /** Whether its host's agent starts it. */
+    public static boolean shouldRun(Node node) {
+        return node.getStage() != Node.Stage.LOST && (!node.getSpare() || node.getTier() == Tier.STORE);
+    }
+
+    public static Endpoint endpoint(Host host) {
+        return Endpoint.newBuilder()
+                .setAddress(host.getAddress())
+                .setPort(host.getPort())
+                .build();
+    }
+
+    public Endpoint endpoint(Node node) {
+        return Endpoint.newBuilder()
+                .setAddress(hostOf(node).getAddress())
+                .setPort(node.getLinkPort())
+                .build();
+    }
+
+    public ClusterStateOrBuilder state() {
+        return state;
+    }
+
+    public Optional<Host> host(String name) {
+        return state.getHostsList().stream()
+                .filter(host -> host.getName().equals(name))
+                .findAny();
+    }
+
+    public Host hostOf(Node node) {
+        return host(node.getHost()).orElseThrow();
+    }
+
+    public List<Host> hosts(Tier tier) {
+        return state.getHostsList().stream()
+                .filter(host -> host.getTiersList().contains(tier))
+                .toList();
+    }
+
+    /** Whether its host still takes its tier. */
+    public boolean isWelcome(Node node) {
+        return hostOf(node).getTiersList().contains(node.getTier());
+    }
+
+    public Optional<Node> node(int id) {
+        return state.getNodesList().stream().filter(node -> node.getId() == id).findAny();
+    }
+
+    public List<Node> nodes(Predicate<Node> wanted) {
+        return state.getNodesList().stream().filter(wanted).toList();
+    }
+
+    public List<Node> nodes(Tier tier) {
+        return nodes(node -> node.getTier() == tier);
+    }
+
+    public Optional<Group> group(int id) {
+        return state.getGroupsList().stream()
+                .filter(group -> group.getId() == id)
+                .findAny();
+    }
+
+    public Group groupOf(Node replica) {
+        return group(replica.getSeat().getGroup()).orElseThrow();
+    }
+
+    public List<Group> storeGroups(Predicate<Group> wanted) {
+        return state.getGroupsList().stream()
+                .filter(group -> group.getId() != CONTROL_GROUP)
+                .filter(wanted)
+                .toList();
+    }
+
+    /** With those that are coming, leaving or lost. */
+    public List<Node> replicas(int group) {
+        return nodes(node -> node.hasSeat() && node.getSeat().getGroup() == group);
+    }
+
+    /** The latest holder of each seat, by the seat's number. */
+    public List<Node> holders(int group) {
+        return replicas(group).stream()
+                .filter(Cluster::stays)
+                .sorted(Comparator.comparingInt(node -> node.getSeat().getNumber()))
+                .toList();
+    }
+
+    /** All holders of this seat, earlier ones too. */
+    public List<Node> holdersOf(Seat seat) {
+        return replicas(seat.getGroup()).stream()
+                .filter(node -> node.getSeat().getNumber() == seat.getNumber())
+                .toList();
+    }
+
+    /** Whether it begins its group on an empty disk. */
+    public boolean mayBegin(Node replica) {
+        Group group = groupOf(replica);
+        return group.getStage() == Group.Stage.FOUNDING
+                && SeatPlacement.founders(group).contains(replica.getSeat().getReplica());
+    }
+
+    public TierSize size(Tier tier) {
+        return state.getSpec().getTiersList().stream()
+                .filter(size -> size.getTier() == tier)
+                .findAny()
+                .orElseThrow();
+    }
+
+    public SlotTable slots() {
+        return SlotTable.of(state.getSlotsList());
+    }
+}

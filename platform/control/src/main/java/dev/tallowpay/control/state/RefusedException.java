@@ -1,0 +1,17 @@
+package dev.tallowpay.control.state;
+
+/** A request that cannot be met, and has changed nothing. The message is for the operator. */
+public final class RefusedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public RefusedException(String reason) {
+        super(reason);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    public static void refuseIf(boolean condition, String reason, Object... details) {
+        if (condition) {
+            throw new RefusedException(reason.formatted(details));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tallowpay.control.sim;
+
+import static dev.tallowpay.control.sim.Judge.require;
+import static dev.tallowpay.control.sim.World.MILLIS;
+
+import dev.tallowpay.control.state.SlotTable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The modelled store groups, with the credits and the slots that pass between them. */
+final class StoreModel {
+    private static final long STEP_NANOS = 200 * MILLIS;
+    private static final int SLOTS_PER_STEP = 128;
+
+    private final Sim sim;
+    private final Map<Integer, GroupModel> groups = new TreeMap<>();
+
+    StoreModel(Sim sim) {
+        this.sim = sim;
+        sim.world.every(STEP_NANOS, this::step);
+    }
+
+    GroupModel group(int id) {
+        return groups.computeIfAbsent(id, _ -> new GroupModel(sim, id));
+    }
+
+    List<GroupModel> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    private void step() {
+        groups().forEach(group -> group.step(STEP_NANOS));
+        for (GroupModel group : groups()) {
+            if (group.serves()) {
+                serve(group, group.data);
+            }
+        }
+    }
+
+    private void serve(GroupModel group, GroupData data) {
+        require(group.mislaid == null, "store group %s serves from old data that lacks its mark", data.id);
+        if (data.knowsSlotsOf(data.id)) {
+            sim.judge.serves(data);
+            data.route(sim.world.random.nextInt(SlotTable.SLOTS));
+        }
+        if (!data.moving.isEmpty() && passes(group, data.target)) {
+            data.handOver(SLOTS_PER_STEP, group(data.target).data);
+        }
+        for (GroupData.Credit credit : List.copyOf(data.outbox)) {
+            if (passes(group, credit.destination()) && sim.world.chance(0.3)) {
+                data.outbox.remove(credit);
+                group(credit.destination()).data.route(credit.slot());
+            }
+        }
+    }
+
+    private boolean passes(GroupModel from, int to) {
+        return group(to).serves() && from.reaches(group(to));
+    }
+}

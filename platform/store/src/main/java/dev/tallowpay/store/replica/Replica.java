@@ -349,10 +349,10 @@ public final class Replica implements Role {
         }
     }
 
-    /** Only once the replica has rejoined and has its vote is it safe to restart another of its shard. */
+    /** Only once the replica has rejoined, has its vote and takes entries is it safe to restart another of its shard. */
     @Override
     public boolean ready() {
-        return raft.holdsVote() && !applier.damaged() && !log.holdsDamage();
+        return raft.holdsVote() && !snapshots.behindTheLog() && !applier.damaged() && !log.holdsDamage();
     }
 
     @Override

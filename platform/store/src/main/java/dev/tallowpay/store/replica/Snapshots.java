@@ -28,6 +28,8 @@ final class Snapshots implements AutoCloseable {
     /** The log after this index is kept during a fetch, so a snapshot need not be as new as a damaged state. */
     private volatile long keptAfter;
 
+    private boolean behindTheLog;
+
     /** Both callbacks run on the loop. */
     Snapshots(
             DataFolder data,
@@ -69,6 +71,7 @@ final class Snapshots implements AutoCloseable {
     }
 
     void fetchFrom(int source) {
+        behindTheLog = true;
         if (!fetching()) {
             keptAfter = applier.progress().durableIndex();
         }
@@ -91,8 +94,14 @@ final class Snapshots implements AutoCloseable {
                         && raft.commitIndex() >= raft.groupCommitIndex());
         if (onTheLog && !applier.damaged()) {
             fetcher.discard();
+            behindTheLog &= fetching();
         }
         sources.values().removeIf(SnapshotSource::unused);
+    }
+
+    /** From the first round of a transfer until the log has been caught up with, which may take several. */
+    boolean behindTheLog() {
+        return behindTheLog;
     }
 
     boolean fetching() {

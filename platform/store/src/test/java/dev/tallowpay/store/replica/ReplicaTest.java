@@ -263,6 +263,30 @@ class ReplicaTest {
         assertThat(installs).hasValueGreaterThan(1);
     }
 
+    /** It can acknowledge no write meanwhile, so restarting another replica would stop the shard. */
+    @Test
+    void aFollowerThatNeedsASnapshotIsNotReadyUntilItIsBackOnTheLog() {
+        TestReplica victim = shard.others(shard.leader()).getFirst();
+        eventually().until(victim::ready);
+        AtomicInteger installs = new AtomicInteger();
+        victim.beforeState = method -> {
+            if (method.equals("restore")) {
+                installs.incrementAndGet();
+                throw new IOException("No space left on device");
+            }
+        };
+        victim.isolated = true;
+        outgrowTheLog();
+        victim.isolated = false;
+
+        eventually().until(() -> installs.get() > 0);
+        assertThat(victim.ready()).isFalse();
+
+        victim.beforeState = _ -> {};
+        eventually().until(victim::ready);
+        assertThat(victim.status("fetching_snapshot")).isEqualTo(false);
+    }
+
     @Test
     void aSnapshotThatIsNotAtItsAnnouncedEntryIsNotInstalled() {
         TestReplica victim = shard.others(shard.leader()).getFirst();

@@ -153,6 +153,10 @@ final class TestReplica implements Node {
         return onLoop(role::status);
     }
 
+    boolean ready() {
+        return onLoop(role::ready);
+    }
+
     Optional<Map<String, Object>> statusIfServing() {
         return onLoop(() -> Optional.of(role.status()).filter(_ -> serving()));
     }

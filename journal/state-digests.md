@@ -63,5 +63,6 @@ Now its side must agree in everything too.
 - `DigestTest` plants seven kinds of difference whose checksums hold, and each shows in its own part. `DifferingReplicaTest` has a real replica forget a key under load; it is found, rebuilt and reported.
 - `DigestSimulationTest` gives replicas their own hashes and buffers, with crashes, snapshots, empty disks and broken moves. 25 seeds of each of its two tests raised no false alarm.
 - `StoredFormatTest` requires that the replicas of the samples of formats 1 and 2 agree. So did those of an upgrade from `5835c905`, and of its backup ([format-gate.md](format-gate.md)).
+- Nine classes of system tests, with growth, rollbacks, damage, foreign folders and backups, were run once with the rest between scans cut to 2 s. They passed, with 498 confirmations by a replica and no alarm.
 
 Not measured: what the flush that all three replicas make at a marked entry does to the latency's tail at the peak.

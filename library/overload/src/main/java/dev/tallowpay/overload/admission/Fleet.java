@@ -38,6 +38,7 @@ final class Fleet {
     private long tickedAt;
     private long wokeAt;
     private boolean whole = true;
+    private boolean heardAll;
     private long arrivalAt;
     private long aliveAt;
     private double ownBaseline;
@@ -106,9 +107,9 @@ final class Fleet {
         return resting && !silent;
     }
 
-    /** Whether the others' reports have had time to come. */
+    /** Whether the others' reports have come, or have had time to. */
     boolean informed() {
-        return tickedAt - wokeAt > INFORMED_NANOS;
+        return heardAll || tickedAt - wokeAt > INFORMED_NANOS;
     }
 
     /** Whether every server has its usual callers. */
@@ -125,7 +126,7 @@ final class Fleet {
     long arrived(long arrivedAt, long now) {
         long gap = stateAt(arrivedAt) == State.SILENT ? arrivedAt - arrivalAt : 0;
         arrivalAt = now;
-        return gap < INFORMED_NANOS && informed() ? gap : 0;
+        return gap < INFORMED_NANOS && now - wokeAt > INFORMED_NANOS ? gap : 0;
     }
 
     void linkAlive(long at) {
@@ -178,12 +179,14 @@ final class Fleet {
         silent = state == State.SILENT;
         resting = state == State.RESTING;
         boolean leaving = state == State.LEAVING;
+        int heard = 0;
         peers.values().removeIf(peer -> now - peer.at > LONGEST_SILENCE_NANOS);
         for (Heard peer : peers.values()) {
             leaving |= peer.report.state == State.LEAVING;
             if (now - peer.at > UNHEARD_NANOS) {
                 silent |= peer.report.state != State.LEAVING;
             } else {
+                heard++;
                 others.add(peer.report);
                 silent |= peer.report.state == State.SILENT;
                 resting |= peer.report.state == State.RESTING;
@@ -192,6 +195,7 @@ final class Fleet {
         // Where each server has too little traffic to see a short gap, the sum still shows it.
         double expected = baseline * TICK_NANOS / 1e9;
         silent |= !resting && expected > 2 * LEAST_MISSING && arrivals(closed) + arrivals(others) < expected / 3;
+        heardAll = heard >= servers - 1;
         whole = !silent && !leaving;
         return closed;
     }

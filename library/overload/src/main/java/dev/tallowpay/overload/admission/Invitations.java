@@ -11,7 +11,7 @@ final class Invitations {
     private static final long MEMORY_NANOS = Duration.ofMillis(100).toNanos();
 
     /** For the whole fleet: the callers whom a server's stop cuts off are few, but ask together. */
-    private static final double AT_ONCE = 16;
+    private static final double AT_ONCE = 20;
 
     /** A caller who was invited and has not come by then has gone. */
     private static final long COMES_NANOS = Duration.ofSeconds(2).toNanos();
@@ -31,7 +31,7 @@ final class Invitations {
     void tick(double perSecond, int servers, long now) {
         fill(now);
         perNano = perSecond / 1e9;
-        depth = Math.max(1, AT_ONCE / servers);
+        depth = Math.max(1, AT_ONCE / Math.max(1, servers - 1));
     }
 
     boolean invite(long now) {

@@ -131,6 +131,7 @@ final class Population {
         join(last, now);
         long silence = ageNanos + (last.get(index, Stat.CEILING) > 0 ? COPIES_NANOS : 0);
         missing.atLeast(baseline() * silence / 1e9, now);
+        capped = steady() >= LEAST_RATE;
         long bookedAhead = (long) (last.get(index, Stat.BOOKED_AHEAD) * 1e9);
         nextSlotAt = now - ageNanos + (bookedAhead > 0 ? bookedAhead + UNSAVED_SLOTS_NANOS : 0);
     }

@@ -155,7 +155,7 @@ final class Scheduler {
     void tick(long now, double seconds, Report own, boolean deserted) {
         traffic.marked().tick(now, seconds, own);
         traffic.unmarked().tick(now, seconds, own);
-        spare.tick(now);
+        spare.tick(now, hasWaiting());
         lines.expire(now + Fleet.TICK_NANOS);
         backlog.tick(now + Fleet.TICK_NANOS, deserted && spare.unfunded());
     }

@@ -33,7 +33,7 @@ final class SpareAccount {
     /** Slots come a little slower than credit, so that the line for it stays short. */
     private static final double BOOKED = 1.02;
 
-    /** Of a window's retry share. The rest is for loans that other servers have not yet reported. */
+    /** Times a window's retry share: the most that is lent. */
     private static final double LENT = 1.02;
 
     /** A server may lend this part of what is left in one tick, divided by the servers. */
@@ -261,7 +261,9 @@ final class SpareAccount {
         overdue.answered(now - readyAt);
     }
 
-    void tick(long now) {
+    /** @param wanted whether somebody waits for credit; if not, what was refunded is not kept */
+    void tick(long now, boolean wanted) {
+        credit = wanted || credit() < 1 ? credit : credit - 1;
         ceiling.tick(fleet.informed());
         double first = counted(Stat.FIRST);
         idleTicks = first + counted(Stat.LATE) > 0 ? 0 : idleTicks + 1;

@@ -58,8 +58,8 @@ When `store-api` has a table with epochs, `control.state.SlotTable` should use i
 | `start`, `stop`, a drill's kill | `HostAgent.start` and `hold`, by a console command to the agent |
 | `run` | Also runs an agent, whose `Launcher` starts only what no supervisor does |
 | `--without` | `recover`, by `Bootstrap.recover` |
-| `backup` | Saves `Keys.without(state)` |
-| `restore` | Needs a charter from that state, with the restored groups serving and no marks. It is not written; `MapImport` is the pattern. |
+| `backup` | Saves `Keys.without(state)`, read after the cut. It cuts again if the groups differ from those before. |
+| `restore` | `Charters.restore`, which has a new id and no token key. It seeds the folders that this names, and installs it in the host's cache. Users' tokens end, which the changelog must say. |
 
 4. **Migration:** `down` on every host with the old release, and then `up` with the new, which finds `map/` and no view.
    It refuses if a `.next` key or an unsettled vote is there. It installs `MapImport.charter()` in the host's cache, which is one atomic write, and only then renames `map/`, so that the old release no longer starts.

@@ -102,8 +102,8 @@ mvn -pl platform/control -am test -Dtest='dev.tallowpay.control.**.*Test' -Dsure
 # -Dsim.seeds=3000 for more random runs, -Dsim.shift=N for other seeds in the scenarios, -Dsim.hunt=1000 for the planted bugs
 ```
 
-The first 3,000 seeds pass, in 122 s on four cores. Earlier batches did not: see below. Ten bugs are planted, and each has a scenario that must find it.
-The random runs also find them, but that takes over two minutes, so it is not part of the tests.
+The first 10,000 seeds pass, in 378 s on four cores, and so do the scenarios on 40 seeds each. Earlier batches did not: see below. Ten bugs are planted, and each has a scenario that must find it.
+The random runs also find all ten within 1,000 seeds, but that takes 101 s, so it is not part of the tests.
 
 With 1,000 nodes on 24 hosts and 40 groups, an idle simulated second took 65 ms of one core, for the leader, the nodes' agents and the models together.
 A dead host was repaired in 34 s and 12 versions, with `repair_after` at 15 s and modelled copies of 3 s.
@@ -125,6 +125,7 @@ Three faults were in the test. The model noted a new leader one step late, which
 ## Limits
 
 - A lone member, on fewer than three hosts, survives no lost disk. After an old one it takes the newest view from the nodes, provided that one of them is heard within 1.5 s. Its marks may be older. After an empty one it needs a recovery.
+- The word that a member is lost is taken on trust while there is no leader. If only two members vote, and it is given falsely on both sides of a cut, each with a learner at hand, both sides go on under one identity. This was reasoned, not simulated.
 - `store.replicas` cannot be lowered, and the control group never shrinks.
 - Slots are divided by number, one move at a time.
 - Gateways, pricing nodes and ledgers of a dead host move only by `apply`.

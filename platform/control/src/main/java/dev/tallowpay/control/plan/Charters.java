@@ -3,6 +3,7 @@ package dev.tallowpay.control.plan;
 import static dev.tallowpay.control.state.Cluster.CONTROL_GROUP;
 
 import com.google.protobuf.ByteString;
+import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Draft;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.state.RefusedException;
@@ -48,6 +49,38 @@ public final class Charters {
         IntStream.range(0, groups).forEach(group -> Seats.found(draft, group, _ -> true));
         draft.put(SlotTable.founding(groups));
         return draft.edit().setNextGroup(groups).build();
+    }
+
+    /**
+     * For a cluster that is restored from a backup, on any hosts. The caller seeds each store node's folder with its
+     * group's data, labelled with this charter's new id. The data remembers moves and retired keys, so their numbers go on
+     * from well above the backup's.
+     *
+     * @param saved the state that the backup holds
+     */
+    public static ClusterState restore(ClusterState saved, Spec spec, ByteString linkKey, RandomGenerator random) {
+        List<Group> groups = new Cluster(saved).storeGroups(group -> group.getStage() != Group.Stage.FOUNDING);
+        Draft draft = new Draft(ClusterState.newBuilder()
+                .setVersion(saved.getVersion() + LEAP)
+                .setSpec(saved.getSpec().toBuilder().clearReplicas())
+                .build());
+        draft.edit()
+                .setIdentity(
+                        Identity.newBuilder().setCluster(random.nextLong() | 1).setIncarnation(random.nextLong() | 1))
+                .setNextId(1)
+                .setNextGroup(saved.getNextGroup())
+                .setFormat(saved.getFormat())
+                .setSalt(saved.getSalt())
+                .addAllSlots(saved.getSlotsList())
+                .setTokenKeys(KeyRing.newBuilder().setFloor(saved.getTokenKeys().getCurrent() + LEAP))
+                .setLinkKeys(Keys.ringOf(List.of(linkKey)));
+        Specs.adopt(draft, spec);
+        Seats.found(draft, CONTROL_GROUP, _ -> true);
+        for (Group group : groups) {
+            Seats.found(draft, group.getId(), _ -> true);
+            draft.put(draft.group(group.getId()).orElseThrow().toBuilder().setStage(group.getStage()));
+        }
+        return draft.edit().build();
     }
 
     /**

@@ -114,8 +114,12 @@ public final class Keys {
         return ring;
     }
 
-    /** The state as a backup or a report may hold it. */
+    /** The state as a backup or a report may hold it. Of the keys, only the token key's version is left. */
     public static ClusterState without(ClusterState state) {
-        return state.toBuilder().clearTokenKeys().clearLinkKeys().build();
+        return state.toBuilder()
+                .setTokenKeys(
+                        KeyRing.newBuilder().setCurrent(state.getTokenKeys().getCurrent()))
+                .clearLinkKeys()
+                .build();
     }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.control.admin.Admin;
 import dev.tallowpay.control.admin.NoAnswerException;
 import dev.tallowpay.control.node.Contact;
+import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.plan.MapImport;
 import dev.tallowpay.control.plan.MapImportTest;
 import dev.tallowpay.control.plan.Progress;
@@ -16,6 +17,7 @@ import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.state.Keys;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Identity;
+import dev.tallowpay.control.wire.Key;
 import dev.tallowpay.control.wire.KeyKind;
 import dev.tallowpay.control.wire.Node;
 import dev.tallowpay.control.wire.Spec;
@@ -31,6 +33,22 @@ final class ControlGroupTest {
         sim.machines.forEach(Machine::crash);
         sim.machine(host).destroy();
         sim.machines.forEach(Machine::boot);
+    }
+
+    /** Starts hosts that have been given a charter, and whose store nodes have data already. */
+    private static void startOnData(Sim sim, ClusterState charter) {
+        sim.boot(charter.getSpec());
+        for (Node replica : new Cluster(charter).nodes(Tier.STORE)) {
+            GroupModel group = sim.store.group(replica.getSeat().getGroup());
+            group.voters.add(replica.getSeat().getReplica());
+            group.data.learn(charter.getSlotsList());
+            sim.machine(replica.getHost()).volume.replicas.add(replica.getId());
+        }
+        for (Machine machine : sim.machines) {
+            machine.crash();
+            machine.volume.cache("host").install(charter);
+            machine.boot();
+        }
     }
 
     private static void killControlGroup(Sim sim) {
@@ -126,19 +144,8 @@ final class ControlGroupTest {
     void aMigratedClusterKeepsItsNodesAndGoesOn() {
         Sim sim = new Sim(14);
         MapImport files = MapImportTest.files(MapImportTest.MAP, sim.linkKey());
-        sim.boot(files.spec());
         Cluster imported = new Cluster(files.charter());
-        for (Node replica : imported.nodes(Tier.STORE)) {
-            GroupModel group = sim.store.group(replica.getSeat().getGroup());
-            group.voters.add(replica.getSeat().getReplica());
-            group.data.learn(imported.slots().ranges());
-            sim.machine(replica.getHost()).volume.replicas.add(replica.getId());
-        }
-        for (Machine machine : sim.machines) {
-            machine.crash();
-            machine.volume.cache("host").install(files.charter());
-            machine.boot();
-        }
+        startOnData(sim, files.charter());
         sim.settle();
         assertThat(sim.cluster().nodes(node -> node.getTier() != Tier.CONTROL))
                 .isEqualTo(imported.nodes(node -> node.getTier() != Tier.CONTROL));
@@ -146,6 +153,30 @@ final class ControlGroupTest {
 
         sim.finish(sim.apply(Topologies.spec("a b c d", 1, 5)));
         sim.settle();
+    }
+
+    @Test
+    void aBackupFromTheMiddleOfAShrinkIsRestoredOnOtherHostsWithANewTokenKey() {
+        Sim original = Sim.of(15, Topologies.spec("a b c", 3, 3));
+        ByteString secret = Keys.draw(original.world.random);
+        original.finish(original.admin(
+                admin -> admin.rotate(KeyKind.TOKEN, secret).thenCompose(_ -> admin.retire(KeyKind.TOKEN))));
+        original.apply(Topologies.spec("a b c", 1, 3));
+        original.await("a move", () -> !original.store.group(1).data.moving.isEmpty());
+
+        Sim restored = new Sim(16);
+        original.store.groups().forEach(group -> restored.store.group(group.data.id).data = group.data.copy());
+        Spec spec = Topologies.spec("d e f g", 2, 3).build();
+        startOnData(
+                restored,
+                Charters.restore(
+                        Keys.without(original.judge.latest()), spec, restored.linkKey(), restored.world.random));
+        restored.settle();
+
+        Key key = Keys.current(restored.judge.latest().getTokenKeys());
+        assertThat(key.getSecret()).isNotEqualTo(secret);
+        assertThat(restored.cluster().storeGroups(_ -> true))
+                .allMatch(group -> restored.store.group(group.getId()).data.tokenFloor == key.getVersion());
     }
 
     @Test

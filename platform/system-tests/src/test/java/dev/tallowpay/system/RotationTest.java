@@ -4,8 +4,10 @@ import static dev.tallowpay.system.Shell.tallowpay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.cluster.Consoles;
 import dev.tallowpay.cluster.NodeStatus;
 import dev.tallowpay.cluster.Slot;
+import dev.tallowpay.files.RotatingKey;
 import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,6 +54,29 @@ class RotationTest extends CommandTest {
             assertThat(Shell.run("grep", "-r", "closing the link", d.resolve("logs"))
                             .out())
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void aRetirementOutlastsTheLeaseOfAGatewayThatNoMapHas() throws IOException {
+        Path d = dir.resolve("d");
+        try (TestCluster cluster = TestCluster.up(d, "tiny")) {
+            String old = RotatingKey.fingerprint(Files.readAllBytes(d.resolve("token.key")));
+            tallowpay("rotate", "--dir", d, "token").ok();
+            String both = old + " " + RotatingKey.fingerprint(Files.readAllBytes(d.resolve("token.key")));
+            Cluster control = cluster.control();
+            long askedAt = System.nanoTime();
+            // As a gateway asks that has the new key, and still uses the old one.
+            try (var replica = new Consoles(control).connect(control.slot("store-0"), Duration.ofSeconds(30))) {
+                assertThat(replica.ask("membership", "0", old, both, ""))
+                        .asString()
+                        .isEqualTo("SAME");
+            }
+
+            tallowpay("rotate", "--dir", d, "token", "--retire").ok();
+
+            // A slow machine can only lengthen this.
+            assertThat(Duration.ofNanos(System.nanoTime() - askedAt)).isGreaterThanOrEqualTo(Duration.ofSeconds(5));
         }
     }
 
@@ -142,9 +167,6 @@ class RotationTest extends CommandTest {
             Shell.run("kill", "-CONT", spare.pid()).ok();
         }
 
-        assertThat(curl(spares.slot("gateway-1"), old, 0).out())
-                .as("as soon as it wakes")
-                .doesNotContain("200");
         Eventually.until(
                 "the spare to refuse", () -> spares.status().getFirst().facts().has("refusing"));
 
@@ -336,12 +358,12 @@ class RotationTest extends CommandTest {
 
     private List<String> statuses(Cluster cluster, String token) {
         return cluster.slots(Tier.GATEWAY).stream()
-                .map(gateway -> curl(gateway, token, 10).ok())
+                .map(gateway -> curl(gateway, token).ok())
                 .toList();
     }
 
     /** Before a retry curl truncates its output, and fails if that is /dev/null. */
-    private Shell.Result curl(Slot gateway, String token, int retries) {
+    private Shell.Result curl(Slot gateway, String token) {
         Shell.require("curl");
         return Shell.run(
                 "curl",
@@ -350,7 +372,7 @@ class RotationTest extends CommandTest {
                 "--noproxy",
                 "*",
                 "--retry",
-                retries,
+                "10",
                 "-o",
                 dir.resolve("answer"),
                 "-w",

@@ -33,6 +33,9 @@ public final class Messages {
 
     public record Account(long balance) {}
 
+    /** The id by which top-ups and baskets name a caller who has signed in at a provider. Null for any other. */
+    public record AccountId(@Nullable String id) {}
+
     public record Order(String orderId, String shopper, String merchant, long total, String time) {}
 
     /** A page, oldest first. Pass {@code next} for the following page, or to poll once there is no more. */

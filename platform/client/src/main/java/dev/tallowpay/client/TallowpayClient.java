@@ -1,6 +1,7 @@
 package dev.tallowpay.client;
 
 import dev.tallowpay.client.Messages.Account;
+import dev.tallowpay.client.Messages.AccountId;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Cart;
 import dev.tallowpay.client.Messages.CartAddition;
@@ -84,6 +85,10 @@ public final class TallowpayClient {
 
     public Call<Account> account() {
         return get(Target.of("/v1/account"), Account.class);
+    }
+
+    public Call<AccountId> accountId() {
+        return get(Target.of("/v1/account"), AccountId.class);
     }
 
     public Call<Orders> orders(String after, int limit) {

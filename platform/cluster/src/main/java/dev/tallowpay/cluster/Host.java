@@ -16,6 +16,10 @@ public record Host(String name, String address, Set<Tier> tiers) {
 
     /** A DNS name counts as another machine, so that every host comes to the same answer. */
     public boolean isLoopback() {
+        return isLoopback(address);
+    }
+
+    static boolean isLoopback(String address) {
         try {
             return InetAddress.ofLiteral(address).isLoopbackAddress();
         } catch (IllegalArgumentException notALiteral) {

@@ -45,6 +45,7 @@ final class NodeConfigs {
                     plan.retryShare(),
                     plan.turnPause(),
                     topology.openingCredit(),
+                    topology.access(),
                     topology.tls()
                             ? new NodeConfig.Tls(
                                     folder.authority().certificate(),

@@ -1,5 +1,6 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.gateway.auth.Access;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.rpc.Tier;
@@ -32,7 +33,8 @@ public record Topology(
         OptionalInt basePort,
         boolean tls,
         boolean publicAdmin,
-        @Nullable KeyFiles gatewayCertificate) {
+        @Nullable KeyFiles gatewayCertificate,
+        Access access) {
 
     public static final List<String> SHIPPED =
             List.of("tiny", "small", "compact", "tallowpay", "thousand", "connected");
@@ -65,13 +67,15 @@ public record Topology(
         Map<Tier, TierPlan> changed = new EnumMap<>(tiers);
         nodes.forEach((tier, count) ->
                 changed.put(tier, tier(tier).withNodes(count, tier(tier).spare())));
-        return new Topology(name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
+        return new Topology(
+                name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate, access);
     }
 
     public Topology withTier(Tier tier, TierPlan plan) {
         Map<Tier, TierPlan> changed = new EnumMap<>(tiers);
         changed.put(tier, plan);
-        return new Topology(name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate);
+        return new Topology(
+                name, changed, openingCredit, hosts, basePort, tls, publicAdmin, gatewayCertificate, access);
     }
 
     /** Gives each slot a loopback address of its own, so that a packet filter can tell the nodes apart. */
@@ -87,11 +91,11 @@ public record Topology(
     }
 
     Topology withHosts(List<Host> next) {
-        return new Topology(name, tiers, openingCredit, next, basePort, tls, publicAdmin, gatewayCertificate);
+        return new Topology(name, tiers, openingCredit, next, basePort, tls, publicAdmin, gatewayCertificate, access);
     }
 
     Topology withGatewayCertificate(KeyFiles files) {
-        return new Topology(name, tiers, openingCredit, hosts, basePort, tls, publicAdmin, files);
+        return new Topology(name, tiers, openingCredit, hosts, basePort, tls, publicAdmin, files, access);
     }
 
     /** Whether the two have the same nodes and hosts, whatever their settings. */

@@ -75,7 +75,9 @@ final class TopologyReader {
                 "base_port",
                 "tls",
                 "public_admin",
-                "gateway_certificate");
+                "gateway_certificate",
+                "issuers",
+                "cors_origins");
         List<Host> hosts = root.optional("hosts").map(readHosts).orElse(List.of(Host.LOCAL));
         boolean loopback = hosts.stream().allMatch(Host::isLoopback);
         Map<Tier, TierPlan> tiers = new EnumMap<>(Tier.class);
@@ -98,7 +100,8 @@ final class TopologyReader {
                 root.optional("public_admin").map(YamlValue::asBoolean).orElse(false),
                 root.optional("gateway_certificate")
                         .map(value -> keyFiles(value, file))
-                        .orElse(null));
+                        .orElse(null),
+                AccessReader.read(root));
         if (!loopback && topology.basePort().isEmpty()) {
             throw root.required("hosts")
                     .error("hosts with addresses of their own need a base_port that all of them agree on");

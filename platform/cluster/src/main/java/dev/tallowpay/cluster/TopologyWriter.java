@@ -1,5 +1,7 @@
 package dev.tallowpay.cluster;
 
+import dev.tallowpay.gateway.auth.Access;
+import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.rpc.Tier;
 import java.math.BigDecimal;
@@ -43,6 +45,15 @@ final class TopologyWriter {
                             "key",
                             own.key().toString()));
         }
+        Access access = topology.access();
+        if (!access.issuers().isEmpty()) {
+            root.put(
+                    "issuers",
+                    access.issuers().stream().map(TopologyWriter::issuer).toList());
+        }
+        if (!access.corsOrigins().isEmpty()) {
+            root.put("cors_origins", access.corsOrigins());
+        }
         return new Dump(DumpSettings.builder()
                         .setDefaultFlowStyle(FlowStyle.BLOCK)
                         .build())
@@ -63,6 +74,19 @@ final class TopologyWriter {
         }
         if (!plan.jvmFlags().isEmpty()) {
             keys.put("jvm_flags", plan.jvmFlags());
+        }
+        return keys;
+    }
+
+    private static Map<String, Object> issuer(Issuer issuer) {
+        Map<String, Object> keys = new LinkedHashMap<>();
+        keys.put("issuer", issuer.issuer());
+        keys.put("jwks_url", issuer.jwksUrl().toString());
+        keys.put("audience", issuer.audience());
+        keys.put("role", issuer.role().label());
+        // Spelled out, it would hand these accounts to whichever provider is later written over this one.
+        if (!issuer.accountNamespace().equals(issuer.issuer())) {
+            keys.put("account_namespace", issuer.accountNamespace());
         }
         return keys;
     }

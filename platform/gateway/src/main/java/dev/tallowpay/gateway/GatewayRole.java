@@ -3,9 +3,11 @@ package dev.tallowpay.gateway;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.api.Api;
 import dev.tallowpay.gateway.api.ApiMetrics;
+import dev.tallowpay.gateway.api.Cors;
 import dev.tallowpay.gateway.api.EdgeLink;
 import dev.tallowpay.gateway.http.HttpServer;
 import dev.tallowpay.gateway.http.RequestHandler;
+import dev.tallowpay.gateway.oidc.SignIn;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
@@ -32,9 +34,21 @@ public final class GatewayRole implements Role {
         // It chooses only the call's queue and subset. The inner tiers find the slot, however old this is.
         var placement = new AtomicReference<>(Placement.of(node.roster().slots()));
         node.onRoster(roster -> placement.set(Placement.of(roster.slots())));
+        Cors cors = new Cors(settings.corsOrigins());
+        SignIn signIn = settings.signIn();
+        if (signIn != null) {
+            signIn.register(node.metrics());
+        }
         Function<Loop, RequestHandler> apis = loop -> {
             EdgeLink link = loop.equals(home) ? EdgeLink.direct(edge, home) : EdgeLink.across(edge, loop, home);
-            return new Api(settings.tokenKeys(), placement::get, link, loop.roughClock(), metrics);
+            return new Api(
+                    settings.tokenKeys(),
+                    signIn == null ? null : signIn.on(loop),
+                    cors,
+                    placement::get,
+                    link,
+                    loop.roughClock(),
+                    metrics);
         };
         this.server = new HttpServer(home, settings.limits(), settings.threads(), settings.tls(), apis, node.metrics());
         edge.whenReady(() -> listen(node, settings.address()));

@@ -1,5 +1,7 @@
 package dev.tallowpay.node;
 
+import dev.tallowpay.gateway.auth.Access;
+import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.node.map.MapText;
 import dev.tallowpay.node.map.Posting;
 import dev.tallowpay.rpc.Tier;
@@ -7,11 +9,14 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +37,7 @@ public record NodeConfig(
         double retryShare,
         Duration turnPause,
         long openingCredit,
+        Access access,
         @Nullable Tls tls) {
 
     /** Links present {@code link} and accept only certificates from {@code authority}; gateways present {@code gateway}. */
@@ -58,6 +64,16 @@ public record NodeConfig(
         keys.setProperty("retry.share", Double.toString(retryShare));
         keys.setProperty("turn.pause.nanos", Long.toString(turnPause.toNanos()));
         keys.setProperty("opening.credit", Long.toString(openingCredit));
+        keys.setProperty("cors.origins", String.join(" ", access.corsOrigins()));
+        for (int index = 0; index < access.issuers().size(); index++) {
+            Issuer issuer = access.issuers().get(index);
+            String prefix = "issuer." + index;
+            keys.setProperty(prefix, issuer.issuer());
+            keys.setProperty(prefix + ".jwks", issuer.jwksUrl().toString());
+            keys.setProperty(prefix + ".audience", issuer.audience());
+            keys.setProperty(prefix + ".role", issuer.role().name());
+            keys.setProperty(prefix + ".namespace", issuer.accountNamespace());
+        }
         if (tls != null) {
             keys.setProperty("tls.authority", tls.authority().toString());
             keys.setProperty("tls.link.certificate", tls.link().certificate().toString());
@@ -92,12 +108,30 @@ public record NodeConfig(
                 Double.parseDouble(get(keys, "retry.share")),
                 Duration.ofNanos(Long.parseLong(get(keys, "turn.pause.nanos"))),
                 Long.parseLong(get(keys, "opening.credit")),
+                access(keys),
                 keys.containsKey("tls.authority")
                         ? new Tls(
                                 Path.of(get(keys, "tls.authority")),
                                 keyFiles(keys, "tls.link"),
                                 keyFiles(keys, "tls.gateway"))
                         : null);
+    }
+
+    private static Access access(Properties keys) {
+        return new Access(
+                IntStream.iterate(0, index -> index + 1)
+                        .mapToObj(index -> "issuer." + index)
+                        .takeWhile(keys::containsKey)
+                        .map(prefix -> new Issuer(
+                                get(keys, prefix),
+                                URI.create(get(keys, prefix + ".jwks")),
+                                get(keys, prefix + ".audience"),
+                                Issuer.Role.valueOf(get(keys, prefix + ".role")),
+                                get(keys, prefix + ".namespace")))
+                        .toList(),
+                Stream.of(keys.getProperty("cors.origins", "").split(" ", -1))
+                        .filter(origin -> !origin.isEmpty())
+                        .toList());
     }
 
     private static KeyFiles keyFiles(Properties keys, String prefix) {

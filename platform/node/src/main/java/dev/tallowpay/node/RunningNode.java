@@ -5,11 +5,14 @@ import dev.tallowpay.gateway.GatewaySettings;
 import dev.tallowpay.gateway.admission.Edge;
 import dev.tallowpay.gateway.admission.EdgeSettings;
 import dev.tallowpay.gateway.admission.RateFile;
+import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.oidc.SignIn;
 import dev.tallowpay.gateway.rehearsal.Rehearsal;
 import dev.tallowpay.ledger.LedgerRole;
 import dev.tallowpay.node.map.MapFolder;
 import dev.tallowpay.node.map.MapFollower;
 import dev.tallowpay.node.tls.CertificateWatch;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.pricing.PricingRole;
 import dev.tallowpay.rpc.BackgroundThreads;
 import dev.tallowpay.rpc.Node;
@@ -27,6 +30,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -65,7 +69,6 @@ final class RunningNode {
         NodeConfig.Tls tls = config.tls();
         CertificateWatch certificates = new CertificateWatch(tls, config.tier(), InstantSource.system());
         SslContext publicTls = tls != null && config.tier() == Tier.GATEWAY ? TlsContexts.gateway(tls) : null;
-        Function<Node, Role> tier = tierCode(config, membership, self, publicTls, assembly);
 
         // The link port is bound first: a second process for the same slot must fail before it touches any data.
         CallsInFlight calls = new CallsInFlight(assembly.policy());
@@ -77,6 +80,7 @@ final class RunningNode {
                 config.retryShare(),
                 config.turnPause());
         RpcNode rpc = RpcNode.start(settings, calls, assembly.observer(self));
+        Function<Node, Role> tier = tierCode(config, membership, self, publicTls, rpc.loop(), assembly);
         KeptRecollections recollections =
                 new KeptRecollections(config.dataDir().resolveSibling("seats"), config.clusterId(), rpc);
         if (config.tier() == Tier.LEDGER || config.tier() == Tier.PRICING) {
@@ -133,16 +137,25 @@ final class RunningNode {
 
     /** Reads the files that the tier needs here, and leaves only its start for the loop. */
     private static Function<Node, Role> tierCode(
-            NodeConfig config, Membership membership, Peer self, @Nullable SslContext publicTls, Assembly assembly)
+            NodeConfig config,
+            Membership membership,
+            Peer self,
+            @Nullable SslContext publicTls,
+            Clock clock,
+            Assembly assembly)
             throws IOException {
         return switch (config.tier()) {
             case GATEWAY -> {
+                List<Issuer> issuers = config.access().issuers();
+                Path providerKeys = config.dataDir().resolveSibling(config.name() + ".jwks");
                 GatewaySettings settings = new GatewaySettings(
                         new InetSocketAddress(
                                 self.address().getAddress(),
                                 config.posting().ports().http()),
                         membership.tokenKeys(),
-                        publicTls);
+                        publicTls,
+                        issuers.isEmpty() ? null : new SignIn(issuers, providerKeys, clock, InstantSource.system()),
+                        config.access().corsOrigins());
                 var memory = new RateFile(config.dataDir().resolveSibling(config.name() + ".rate"));
                 yield node -> {
                     Edge edge = assembly.edge(

@@ -73,6 +73,10 @@ public final class Reshaping {
                         .equals(topology.tier(tier).withNodes(0, 0)))) {
             progress.accept("Nodes that were running get their new settings when they next start");
         }
+        if (!before.access().equals(topology.access())) {
+            progress.accept(
+                    "Gateways that were running keep their old issuers and cors_origins until you restart them");
+        }
     }
 
     private void carryOut(ClusterMap planned, Topology before, List<Slot> nodesBefore) {

@@ -5,6 +5,7 @@ import dev.tallowpay.domain.Limits;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.json.JsonWriter;
@@ -71,6 +72,15 @@ final class Answers {
     /** For an attempt that is refused unread. */
     Outbound unbooked(Problem problem, boolean write, RandomGenerator random) {
         return hinted(refused(problem, write), random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null);
+    }
+
+    /** For an attempt whose token could not be checked. */
+    Outbound to(Undecided token, boolean write, RandomGenerator random) {
+        String detail = token.reason() + "; this attempt did nothing, so send it again after Retry-After";
+        return hinted(
+                problem(problemOf(token.cause()), detail, _ -> {}).with(Header.OUTCOME, write ? REFUSED : null),
+                token.waitNanos() + random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS),
+                null);
     }
 
     private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, boolean write) {

@@ -5,21 +5,30 @@ import static java.util.Objects.requireNonNull;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
+import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
+import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
+import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
 import dev.tallowpay.gateway.http.Cancellation;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.http.RequestHandler;
+import dev.tallowpay.gateway.oidc.AccountIds;
+import dev.tallowpay.gateway.oidc.ProviderTokens;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.StaleWorkFilter;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.store.api.Placement;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -40,6 +49,8 @@ public final class Api implements RequestHandler {
     private final EdgeLink edge;
     private final Clock clock;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Authenticator tokens;
+    private final Cors cors;
     private final AttemptReader attempts;
     private final Answers answers = new Answers();
     private final Crowds crowds;
@@ -48,11 +59,25 @@ public final class Api implements RequestHandler {
     private final AtomicBoolean shed = new AtomicBoolean();
     private boolean draining;
 
+    /** With only the cluster's own tokens, and no CORS. */
     public Api(TokenKeys keys, Supplier<Placement> placement, EdgeLink edge, Clock clock, ApiMetrics metrics) {
+        this(keys, null, Cors.OFF, placement, edge, clock, metrics);
+    }
+
+    public Api(
+            TokenKeys keys,
+            @Nullable ProviderTokens providers,
+            Cors cors,
+            Supplier<Placement> placement,
+            EdgeLink edge,
+            Clock clock,
+            ApiMetrics metrics) {
+        this.tokens = new Authenticator(keys, providers, clock);
+        this.cors = cors;
         this.keysConfirmed = keys.confirmed();
         this.edge = edge;
         this.clock = clock;
-        this.attempts = new AttemptReader(keys, placement, clock, random);
+        this.attempts = new AttemptReader(keys, placement, random);
         this.crowds = new Crowds(clock, random.nextLong());
         this.metrics = metrics.newTally();
     }
@@ -99,11 +124,15 @@ public final class Api implements RequestHandler {
     @Override
     public void handle(Inbound request, Consumer<Outbound> respond) {
         Target target = Target.match(request.target());
-        Exchange exchange = new Exchange(target == null ? null : target.route(), respond);
+        Exchange exchange = new Exchange(target == null ? null : target.route(), cors.listedOrigin(request), respond);
         boolean read = request.methodIs("GET") || request.methodIs("HEAD");
         try {
             exchange.requestId = AttemptHeaders.requestId(request, random);
             Envelope.checkReceived(request);
+            if (exchange.origin != null && request.methodIs("OPTIONS")) {
+                exchange.preflight();
+                return;
+            }
             if (target == null) {
                 throw Problem.NO_SUCH_PATH.because("/openapi.json lists the paths");
             }
@@ -122,7 +151,7 @@ public final class Api implements RequestHandler {
             } else if (!keysConfirmed.getAsBoolean()) {
                 exchange.end(answers.unbooked(Problem.UNAVAILABLE, route.write(), random));
             } else {
-                attempt(request, target, exchange.requestId, exchange);
+                attempt(request, target, exchange);
             }
         } catch (BadRequest bad) {
             // What may have been meant as a write is told that it was refused.
@@ -131,7 +160,7 @@ public final class Api implements RequestHandler {
     }
 
     /** Reads no more of the request than the edge needs to refuse it. */
-    private void attempt(Inbound request, Target target, String requestId, Exchange exchange) throws BadRequest {
+    private void attempt(Inbound request, Target target, Exchange exchange) throws BadRequest {
         Route route = target.route();
         Deadline deadline = deadlineOf(request);
         int number = AttemptHeaders.attemptNumber(request);
@@ -147,12 +176,23 @@ public final class Api implements RequestHandler {
             return;
         }
         exchange.crowd = crowd;
-        AttemptReader.Opened opened = attempts.open(request, target, deadline, number);
-        exchange.caller = route == Route.LIST_ORDERS ? opened.subject() : "";
+        Authentication authentication = new Authentication(request, target, deadline, number, exchange);
+        Check token = tokens.check(request, deadline, authentication);
+        if (token != null) {
+            authentication.proceed(token);
+        }
+    }
+
+    private void submit(AttemptReader.Opened opened, Exchange exchange) throws BadRequest {
+        Route route = opened.target().route();
+        Inbound request = opened.inbound();
+        boolean named =
+                route == Route.LIST_ORDERS || (route == Route.READ_ACCOUNT && AccountIds.isProviders(opened.subject()));
+        exchange.caller = named ? opened.subject() : "";
         if (edge.turnAway(opened.head(), exchange)) {
             return;
         }
-        Attempt attempt = attempts.read(opened, requestId);
+        Attempt attempt = attempts.read(opened, requireNonNull(exchange.requestId));
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         if (padded == null) {
             edge.submit(attempt, exchange);
@@ -192,6 +232,7 @@ public final class Api implements RequestHandler {
             boolean alike = other.arrivedAt() == first.arrivedAt()
                     && other.methodIs(route.method)
                     && other.target().equals(first.target())
+                    && Objects.equals(cors.listedOrigin(other), cors.listedOrigin(first))
                     && AttemptHeaders.attemptNumber(other) > 0
                     && !spares(other);
             if (!alike) {
@@ -219,9 +260,48 @@ public final class Api implements RequestHandler {
         }
     }
 
+    /** A request between the sight of its token and the word on it, which for a provider's may come in a later turn. */
+    private final class Authentication implements Consumer<Check> {
+        private final Inbound request;
+        private final Target target;
+        private final Deadline deadline;
+        private final int number;
+        private final Exchange exchange;
+
+        Authentication(Inbound request, Target target, Deadline deadline, int number, Exchange exchange) {
+            this.request = request;
+            this.target = target;
+            this.deadline = deadline;
+            this.number = number;
+            this.exchange = exchange;
+        }
+
+        @Override
+        public void accept(Check token) {
+            // The edge must not take this wait for a loop that has fallen behind.
+            request.notReadyBefore(clock.nanos());
+            try {
+                proceed(token);
+            } catch (BadRequest bad) {
+                exchange.end(answers.to(bad, target.route().write()));
+            }
+        }
+
+        void proceed(Check token) throws BadRequest {
+            switch (token) {
+                case Valid valid -> submit(attempts.open(request, target, valid.subject(), deadline, number), exchange);
+                case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
+                case Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
+                case Undecided undecided ->
+                    exchange.end(answers.to(undecided, target.route().write(), random));
+            }
+        }
+    }
+
     /** What every answer needs from its request. */
     private final class Exchange implements Consumer<Verdict> {
         final @Nullable Route route;
+        final @Nullable AsciiString origin;
         final Consumer<Outbound> respond;
         final long startedAt = clock.nanos();
 
@@ -234,7 +314,8 @@ public final class Api implements RequestHandler {
         Crowds.@Nullable Crowd crowd;
         boolean stale;
 
-        Exchange(@Nullable Route route, Consumer<Outbound> respond) {
+        Exchange(@Nullable Route route, @Nullable AsciiString origin, Consumer<Outbound> respond) {
+            this.origin = origin;
             this.route = route;
             this.respond = respond;
         }
@@ -250,6 +331,18 @@ public final class Api implements RequestHandler {
 
         void end(Outbound answer) {
             metrics.answered(route, answer.status(), clock.nanos() - startedAt);
+            send(answer);
+        }
+
+        /** It is no attempt, so it does not count for its route. */
+        void preflight() {
+            Outbound answer = Cors.preflight();
+            metrics.count(null, answer.status());
+            send(answer);
+        }
+
+        private void send(Outbound answer) {
+            cors.share(answer, origin);
             respond.accept(answer.with(
                     Header.REQUEST_ID, requestId != null ? requestId : AttemptHeaders.newRequestId(random)));
         }

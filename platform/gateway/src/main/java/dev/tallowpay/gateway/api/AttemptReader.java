@@ -8,37 +8,24 @@ import dev.tallowpay.domain.Requests;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.auth.TokenKeys;
-import dev.tallowpay.gateway.auth.TokenVerifier;
-import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Inbound;
-import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.wire.FieldWriter;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.Placement;
-import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a routed request into an attempt: who is asking, whether they may, for what, and by when. */
+/** Turns a routed request into an attempt: whether its caller may ask, for what, and by when. */
 final class AttemptReader {
-    private static final String BEARER = "Bearer ";
-
-    private final TokenVerifier tokens;
     private final Hashes hashes;
     private final Supplier<Placement> placement;
     private final RandomGenerator random;
-    private final Clock clock;
     private final FieldWriter writer = new FieldWriter();
-    private long epochReadAt;
-    private long epochMillis = System.currentTimeMillis();
 
-    AttemptReader(TokenKeys keys, Supplier<Placement> placement, Clock clock, RandomGenerator random) {
-        this.clock = clock;
-        this.epochReadAt = clock.nanos();
-        this.tokens = new TokenVerifier(keys);
+    AttemptReader(TokenKeys keys, Supplier<Placement> placement, RandomGenerator random) {
         this.hashes = new Hashes(keys.salt());
         this.placement = placement;
         this.random = random;
@@ -53,9 +40,8 @@ final class AttemptReader {
             Head head) {}
 
     /** Reads all but the body, which is enough to refuse the attempt and book its return. */
-    Opened open(Inbound inbound, Target target, Deadline deadline, int number) throws BadRequest {
+    Opened open(Inbound inbound, Target target, String subject, Deadline deadline, int number) throws BadRequest {
         Route route = target.route();
-        String subject = authenticate(inbound);
         Party party = requireNonNull(Party.of(subject));
         if (!Requests.permitted(party, route.operation)) {
             throw Problem.FORBIDDEN.because("the token is a " + party.name().toLowerCase(Locale.ROOT)
@@ -114,33 +100,6 @@ final class AttemptReader {
                     .span(Request.FINGERPRINT_FIELD_NUMBER, Requests.fingerprint(operation));
         }
         return writer.finish();
-    }
-
-    private String authenticate(Inbound inbound) throws BadRequest {
-        AsciiString header = inbound.header(Header.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            throw Problem.MISSING_TOKEN.because("send the header Authorization: Bearer TOKEN");
-        }
-        byte[] text = header.array();
-        int start = header.arrayOffset() + BEARER.length();
-        int end = header.arrayOffset() + header.length();
-        while (start < end && (text[start] == ' ' || text[start] == '\t')) {
-            start++;
-        }
-        return switch (tokens.check(text, start, end, epochMillis())) {
-            case TokenVerifier.Valid valid -> valid.subject();
-            case TokenVerifier.Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
-            case TokenVerifier.Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
-        };
-    }
-
-    /** Read no more often than the clock moves. */
-    private long epochMillis() {
-        if (clock.nanos() != epochReadAt) {
-            epochReadAt = clock.nanos();
-            epochMillis = System.currentTimeMillis();
-        }
-        return epochMillis;
     }
 
     private static String merchantOf(Request request) {

@@ -1,7 +1,10 @@
 package dev.tallowpay.gateway.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.domain.Cart;
 import dev.tallowpay.domain.CartLine;
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Quote;
 import dev.tallowpay.domain.QuoteLine;
 import dev.tallowpay.domain.Response;
@@ -44,12 +47,16 @@ final class Results {
                 json.member("amount", response.getToppedUp().getAmount());
             }
             case QUOTE -> quote(json, response.getQuote());
-            case ACCOUNT ->
+            case ACCOUNT -> {
+                if (!caller.isEmpty()) {
+                    json.member("id", requireNonNull(Party.of(caller)).id(caller));
+                }
                 json.member(
                         "balance",
                         Transfers.whole(
                                 response.getAccount().getBalance(),
                                 response.getAccount().getCarried()));
+            }
             case ORDERS -> new Pages(json).orders(response.getOrders(), caller);
             case EVENTS -> new Pages(json).events(response.getEvents());
             case KEY_STATE -> keyState(json, response);

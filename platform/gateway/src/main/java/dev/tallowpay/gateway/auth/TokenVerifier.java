@@ -8,6 +8,7 @@ import dev.tallowpay.gateway.json.JsonCursor;
 import dev.tallowpay.gateway.json.JsonCursor.Kind;
 import dev.tallowpay.gateway.json.MalformedJson;
 import dev.tallowpay.gateway.json.Names;
+import dev.tallowpay.rpc.Cause;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -32,6 +33,9 @@ public final class TokenVerifier {
     /** The token is no good, for this reason. */
     public record Invalid(String reason) implements Check {}
 
+    /** The token may be good, but cannot be checked now, nor for at least that long. Only a provider's ends so. */
+    public record Undecided(Cause cause, String reason, long waitNanos) implements Check {}
+
     private static final Names HEADER = new Names("alg", "crit");
     private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud");
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -49,6 +53,12 @@ public final class TokenVerifier {
     public TokenVerifier(TokenKeys keys) {
         this.accepted = keys.accepted();
         followRotation();
+    }
+
+    /** Those of RS256 and ES256 are longer. */
+    public static boolean hasOwnSignatureLength(byte[] text, int start, int end) {
+        int claimsEnd = end - SIGNATURE_CHARS - 1;
+        return claimsEnd >= start && text[claimsEnd] == '.';
     }
 
     /** Checks the token that fills {@code text} from {@code start} up to {@code end}. */

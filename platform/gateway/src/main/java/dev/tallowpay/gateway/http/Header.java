@@ -21,6 +21,7 @@ public enum Header {
     IF_MATCH("If-Match"),
     IF_NONE_MATCH("If-None-Match"),
     IF_UNMODIFIED_SINCE("If-Unmodified-Since"),
+    ORIGIN("Origin"),
     // Only in answers from here on.
     CONTENT_TYPE("Content-Type"),
     OUTCOME("Outcome"),
@@ -30,6 +31,12 @@ public enum Header {
     ALLOW("Allow"),
     ACCEPT_ENCODING("Accept-Encoding"),
     WWW_AUTHENTICATE("WWW-Authenticate"),
+    VARY("Vary"),
+    ALLOW_ORIGIN("Access-Control-Allow-Origin"),
+    EXPOSE_HEADERS("Access-Control-Expose-Headers"),
+    ALLOW_METHODS("Access-Control-Allow-Methods"),
+    ALLOW_HEADERS("Access-Control-Allow-Headers"),
+    MAX_AGE("Access-Control-Max-Age"),
     DATE("Date");
 
     static final Header[] ALL = values();
@@ -62,7 +69,7 @@ public enum Header {
 
     /** Whether several lines of it are one list (RFC 9110, 5.3). */
     boolean isList() {
-        return this == CONTENT_ENCODING || this == IF_MATCH || this == IF_NONE_MATCH;
+        return this == CONTENT_ENCODING || this == IF_MATCH || this == IF_NONE_MATCH || this == ORIGIN;
     }
 
     /** The header of requests that has this name, which is in lower case. */

@@ -93,6 +93,7 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
                 return;
             }
             Inbound request = Http1Head.read(head, connection.age().arrivedAt());
+            request.cameOn(connection);
             request.keySentAs(decoder.paddedKey());
             if (connection.idle() && connection.abandonsRequest() && !connection.spares(request)) {
                 // HTTP/1.1 has no other way to end a request, and no earlier one is in progress here.

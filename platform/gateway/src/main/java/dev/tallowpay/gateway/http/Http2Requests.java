@@ -187,6 +187,7 @@ final class Http2Requests {
 
     private void serve(Http2Stream stream, Inbound request) {
         stream.headOnly = request.methodIs(HttpMethod.HEAD.name());
+        request.cameOn(connection);
         stream.serving = request.cancellation();
         stream.malformed = request.defect() == Defect.MALFORMED;
         connection.all().handler().handle(request, stream);

@@ -29,6 +29,7 @@ public final class Inbound {
     private final long arrivedAt;
     private final @Nullable AsciiString[] headers = new AsciiString[Header.IN_REQUESTS];
     private final Cancellation cancellation = new Cancellation();
+    private Object connection = cancellation;
     private long readyAt;
     private @Nullable AsciiString paddedKey;
     private @Nullable Header repeated;
@@ -117,8 +118,8 @@ public final class Inbound {
         }
     }
 
-    /** Until then the request waited for its caller, or for the caller's earlier requests, and not for us. */
-    void notReadyBefore(long moment) {
+    /** Until then the request waited for its caller, the caller's earlier requests or its token's check, and not for its loop. */
+    public void notReadyBefore(long moment) {
         if (moment - readyAt > 0) {
             readyAt = moment;
         }
@@ -127,6 +128,15 @@ public final class Inbound {
     /** Notes the size of the buffers of which the headers are views. */
     void keepsAlive(int bytes) {
         keptAliveBytes = bytes;
+    }
+
+    void cameOn(Connection its) {
+        connection = its;
+    }
+
+    /** The same object for all requests of one connection. */
+    public Object connection() {
+        return connection;
     }
 
     void setAlone(boolean only) {

@@ -15,6 +15,8 @@ import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.http.HttpLimits;
 import dev.tallowpay.gateway.http.IoThreads;
+import dev.tallowpay.gateway.oidc.SignIn;
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.rpc.CoordinatedPolicy;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
@@ -66,8 +68,28 @@ public final class TestGateway implements AutoCloseable {
             HttpLimits limits,
             IoThreads threads,
             @Nullable SslContext tls) {
+        this(edge, pricing, _ -> new GatewaySettings(ANY_PORT, TokenKeys.of(Call.TOKEN_KEY), tls, limits, threads));
+    }
+
+    /** {@code signIn} is given the clock of the gateway's deadlines. */
+    public TestGateway(Edge edge, Function<Clock, @Nullable SignIn> signIn, List<String> corsOrigins) {
+        this(
+                _ -> edge,
+                ANY_PORT,
+                clock -> new GatewaySettings(
+                        ANY_PORT,
+                        TokenKeys.of(Call.TOKEN_KEY),
+                        null,
+                        HttpLimits.DEFAULT,
+                        IoThreads.NONE,
+                        signIn.apply(clock),
+                        corsOrigins));
+    }
+
+    private TestGateway(
+            Function<Node, Edge> edge, InetSocketAddress pricing, Function<Clock, GatewaySettings> settingsOn) {
         node = start(Tier.GATEWAY, pricing);
-        var settings = new GatewaySettings(ANY_PORT, TokenKeys.of(Call.TOKEN_KEY), tls, limits, threads);
+        GatewaySettings settings = settingsOn.apply(node.loop());
         role = onLoop(() -> GatewayRole.start(node, settings, edge.apply(node)));
         while (!onLoop(role::ready)) {
             Thread.onSpinWait();

@@ -1,0 +1,169 @@
+package dev.tallowpay.gateway.oidc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
+import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
+import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
+import dev.tallowpay.gateway.auth.TokenVerifier.Valid;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.rpc.Cause;
+import java.net.URI;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and verifies the tokens that are not in the cache, on one thread, which never waits for a provider. */
+final class Checker {
+    /** One request's token. {@code done} is called once, on any thread. */
+    record Job(String token, TokenCache.Digest digest, long queuedAt, Deadline deadline, Consumer<Check> done) {}
+
+    /** A job whose key is not among those {@code seen}. */
+    private record Parked(Job job, KeySet keys, KeySet.Fetch seen) {}
+
+    private static final long SWEEP_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long IDLE_NANOS = Duration.ofHours(1).toNanos();
+    private static final Check BUSY = new Undecided(Cause.OVERLOADED, "too many new tokens wait to be checked", 0);
+    private static final Check NOT_SIGNED = new Invalid("the token was not signed with a current key of its issuer");
+
+    private final List<Issuer> issuers;
+    private final Map<URI, KeySet> keySets;
+    private final TokenCache cache;
+    private final Clock clock;
+    private final InstantSource wallClock;
+    private final SignInMetrics metrics;
+    private final FairQueue<Job> queue;
+    private final int maxParked;
+    private List<Parked> parked = new ArrayList<>();
+
+    Checker(
+            List<Issuer> issuers,
+            Map<URI, KeySet> keySets,
+            TokenCache cache,
+            int maxQueued,
+            Clock clock,
+            InstantSource wallClock,
+            SignInMetrics metrics) {
+        this.issuers = issuers;
+        this.keySets = keySets;
+        this.cache = cache;
+        this.clock = clock;
+        this.wallClock = wallClock;
+        this.metrics = metrics;
+        this.queue = new FairQueue<>(maxQueued);
+        this.maxParked = maxQueued / 2;
+    }
+
+    /** Call on any thread. Returns the refusal if there is no room, and {@code done} is then never called. */
+    @SuppressWarnings("ReferenceEquality") // Equal jobs are still two requests.
+    @Nullable
+    Check submit(Object connection, Job job) {
+        Job dropped = queue.offer(connection, job);
+        if (dropped == job) {
+            metrics.checked(BUSY);
+            return BUSY;
+        }
+        if (dropped != null) {
+            finish(dropped, BUSY);
+        }
+        return null;
+    }
+
+    /** Returns only by being interrupted. */
+    void run() throws InterruptedException {
+        long sweptAt = clock.nanos();
+        while (true) {
+            Job job = queue.poll(parked.isEmpty() ? IDLE_NANOS : SWEEP_NANOS);
+            if (job != null) {
+                work(job);
+            }
+            if (job == null || clock.nanos() - sweptAt >= SWEEP_NANOS) {
+                sweep();
+                sweptAt = clock.nanos();
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each fetch makes a new record.
+    private void sweep() {
+        long now = clock.nanos();
+        List<Parked> before = parked;
+        parked = new ArrayList<>();
+        for (Parked each : before) {
+            if (each.keys().last() != each.seen() || each.job().deadline().expiredAt(now)) {
+                work(each.job());
+            } else {
+                parked.add(each);
+            }
+        }
+    }
+
+    private void work(Job job) {
+        Check check = check(job);
+        if (check != null) {
+            finish(job, check);
+        }
+    }
+
+    private void finish(Job job, Check check) {
+        metrics.checked(check);
+        job.done().accept(check);
+    }
+
+    /** Null if the job has been parked. */
+    private @Nullable Check check(Job job) {
+        if (job.deadline().expiredAt(clock.nanos())) {
+            return SignIn.TOO_LATE;
+        }
+        long nowMillis = wallClock.millis();
+        // Requests that came together may share a token.
+        Check known = cache.find(job.digest(), nowMillis);
+        if (known != null) {
+            return known;
+        }
+        try {
+            ProviderToken token = ProviderToken.read(job.token(), issuers, nowMillis);
+            return nowMillis < token.expiresAtMillis() ? verify(job, token) : new Expired();
+        } catch (ProviderToken.Rejected rejected) {
+            return new Invalid(rejected.reason);
+        }
+    }
+
+    private @Nullable Check verify(Job job, ProviderToken token) {
+        KeySet keys = requireNonNull(keySets.get(token.issuer().jwksUrl()));
+        KeySet.Fetch fetch = keys.last();
+        List<SigningKey> candidates = token.candidates(fetch.keys());
+        for (SigningKey key : candidates) {
+            if (key.signed(token.jwt())) {
+                Valid valid = new Valid(token.subject());
+                cache.add(job.digest(), valid, token.expiresAtMillis(), key);
+                return valid;
+            }
+        }
+        boolean keyIsKnown = token.namesKey()
+                && !(candidates.isEmpty() && token.candidates(fetch.withdrawn()).isEmpty());
+        // Only a set that is younger than the request can show that a key does not exist.
+        boolean setIsFresh = !fetch.failed() && fetch.startedAt() - job.queuedAt() > 0;
+        return keyIsKnown || setIsFresh ? NOT_SIGNED : awaitKeys(new Parked(job, keys, fetch));
+    }
+
+    private @Nullable Check awaitKeys(Parked waiter) {
+        if (waiter.seen().failed()) {
+            // It is fetched again as often as is allowed.
+            return new Undecided(Cause.UNAVAILABLE, "the keys of the token's issuer cannot be fetched", 0);
+        }
+        long wait = waiter.keys().requestFetch();
+        if (parked.size() >= maxParked || waiter.job().deadline().expiredAt(clock.nanos() + wait)) {
+            return new Undecided(Cause.UNAVAILABLE, "the token's key is not known yet", wait);
+        }
+        parked.add(waiter);
+        return null;
+    }
+}

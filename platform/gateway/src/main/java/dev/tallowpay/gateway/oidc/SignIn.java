@@ -1,0 +1,106 @@
+package dev.tallowpay.gateway.oidc;
+
+import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.BackgroundThreads;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Loop;
+import dev.tallowpay.rpc.Tier;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+
+/** What a gateway's loops share to accept providers' tokens: the cache, the thread that verifies, and one for each key set. */
+public final class SignIn implements AutoCloseable {
+    static final Check TOO_LATE = new Undecided(Cause.EXPIRED, "the deadline passed while the token was checked", 0);
+
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** An entry takes about 200 bytes. */
+    private static final int CACHED_TOKENS = (int) (HEAP_BYTES / 4_096);
+
+    /** Each holds its request, which may have 40 KiB. */
+    private static final int QUEUED_TOKENS = (int) Math.min(1_024, HEAP_BYTES / (512 * 1_024));
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private final SignInMetrics metrics = new SignInMetrics();
+    private final TokenCache cache = new TokenCache(CACHED_TOKENS);
+    private final List<Thread> threads = new ArrayList<>();
+    private final ExecutorService disk = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("jwks-file").factory());
+    private final Clock clock;
+    private final InstantSource wallClock;
+    private final Checker checker;
+
+    /** It follows no redirect, so keys come only from the topology's URLs. */
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    /**
+     * Reads the keys that an earlier run left in {@code folder}, and begins to fetch. It waits for no provider.
+     *
+     * @param clock the one that deadlines are on
+     */
+    public SignIn(List<Issuer> issuers, Path folder, Clock clock, InstantSource wallClock) {
+        this.clock = clock;
+        this.wallClock = wallClock;
+        Map<URI, KeySet> keySets = issuers.stream()
+                .map(Issuer::jwksUrl)
+                .distinct()
+                .collect(Collectors.toMap(
+                        url -> url, url -> new KeySet(new KeySource(http, url, folder, disk), clock, metrics)));
+        this.checker = new Checker(issuers, keySets, cache, QUEUED_TOKENS, clock, wallClock, metrics);
+        keySets.values().forEach(keys -> start("jwks", keys::follow));
+        start("sign-in", () -> {
+            // Strangers can keep it busy.
+            BackgroundThreads.confineCaller(Tier.GATEWAY);
+            checker.run();
+        });
+    }
+
+    private void start(String name, Task task) {
+        threads.add(Thread.ofPlatform().daemon().name(name).start(() -> {
+            try {
+                task.run();
+            } catch (InterruptedException closed) {
+                Thread.currentThread().interrupt();
+            }
+        }));
+    }
+
+    public void register(PrometheusRegistry registry) {
+        metrics.register(registry);
+    }
+
+    public ProviderTokens on(Loop loop) {
+        return new ProviderTokens(cache, checker, loop, clock, wallClock);
+    }
+
+    /** Tokens that wait are not answered. */
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+        http.shutdownNow();
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+            disk.close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

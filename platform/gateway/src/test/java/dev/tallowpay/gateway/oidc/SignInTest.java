@@ -1,0 +1,376 @@
+package dev.tallowpay.gateway.oidc;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.crypto.opts.AllowWeakRSAKey;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
+import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.gateway.auth.Issuer.Role;
+import dev.tallowpay.gateway.kit.Answer;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A real gateway and a provider on loopback. The edge notes who called, and applies everything. */
+@Timeout(60)
+class SignInTest {
+    private static final RSAKey RSA = rsa(2_048, "rsa");
+    private static final ECKey EC = ec("ec");
+
+    private final List<String> submitted = new CopyOnWriteArrayList<>();
+    private final AtomicLong skippedNanos = new AtomicLong();
+    private final AtomicLong skippedWallSeconds = new AtomicLong();
+
+    @AutoClose
+    private final Provider provider = new Provider("https://login.example/", RSA, EC);
+
+    @TempDir
+    Path dir;
+
+    private @Nullable TestGateway gateway;
+    private @Nullable SignIn signIn;
+
+    @AfterEach
+    void stop() {
+        if (gateway != null) {
+            gateway.close();
+            requireNonNull(signIn).close();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void bothAlgorithmsMakeTheAccountThatTheManualNames(Protocol protocol) throws Exception {
+        start();
+        try (Wire wire = wire(protocol)) {
+            for (String token : List.of(provider.token(RSA, "auth0|abc"), provider.token(EC, "auth0|abc"))) {
+                assertThat(wire.call(checkout(token)).status()).isEqualTo(201);
+                assertThat(wire.call(checkout(token)).status()).isEqualTo(201);
+            }
+            assertThat(submitted).containsOnly("shopper:oidc-25e2e0e06c3def245e855ce03f10cbb6");
+            assertThat(wire.call(Call.checkout("own")).status()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void noTwoPeopleShareAnAccountAndNoneChoosesItsRole() throws Exception {
+        try (Provider other = new Provider("https://login.example/a", EC)) {
+            start(provider.as(Role.SHOPPER), other.as(Role.SHOPPER));
+            for (String sub :
+                    List.of("ann", "Ann", "ann ", "aann", "operator:o", "é", "e\u0301", "\n", "x".repeat(999))) {
+                assertThat(send(provider.token(EC, sub)).status()).isEqualTo(201);
+                assertThat(send(other.token(EC, sub)).status()).isEqualTo(201);
+            }
+            assertThat(submitted).doesNotHaveDuplicates().allMatch(id -> id.matches("shopper:oidc-[0-9a-f]{32}"));
+        }
+    }
+
+    @Test
+    void theAudienceDecidesTheRoleAndAnIssuersKeysSignOnlyForIt() throws Exception {
+        try (Provider staff = new Provider("https://staff.example", ec("ec"))) {
+            start(provider.as(Role.SHOPPER), provider.as(Role.MERCHANT), staff.as(Role.OPERATOR));
+
+            assertThat(send(with(claims -> claims.put("aud", "merchants"))).code())
+                    .isEqualTo("forbidden");
+            assertThat(send(with(claims -> claims.put("aud", List.of("x", "shoppers"))))
+                            .status())
+                    .isEqualTo(201);
+            assertInvalid(with(claims -> claims.put("aud", List.of("merchants", "shoppers"))));
+            assertInvalid(with(claims -> claims.put("aud", "operators")));
+            assertInvalid(with(claims -> claims.putAll(Map.of("aud", "operators", "iss", staff.issuer))));
+        }
+    }
+
+    @Test
+    void aProviderThatMovesKeepsItsAccountsByTheirNamespace() throws Exception {
+        start(provider.as(Role.SHOPPER), new Issuer("new", provider.url(), "shoppers", Role.SHOPPER, provider.issuer));
+        send(with(_ -> {}));
+        send(with(claims -> claims.put("iss", "new")));
+
+        assertThat(submitted).hasSize(2).containsOnly(submitted.getFirst());
+    }
+
+    @Test
+    void badClaimsAreRejected() throws Exception {
+        start();
+        for (String claim : List.of("iss", "aud", "sub", "exp")) {
+            assertInvalid(with(claims -> claims.remove(claim)));
+            assertInvalid(with(claims -> claims.put(claim, "")));
+            assertInvalid(with(claims -> claims.put(claim, Map.of())));
+        }
+        assertInvalid(with(claims -> claims.put("iss", "https://login.example")));
+        assertInvalid(with(claims -> claims.put("sub", 7)));
+        assertInvalid(with(claims -> claims.put("sub", "a\ufffd")));
+        assertInvalid(with(claims -> claims.put("nbf", Instant.now().getEpochSecond() + 600)));
+        String halfAPair = new Payload(provider.claims("HALF")).toString().replace("HALF", "\\ud800");
+        assertInvalid(Provider.sign(EC, Provider.header(EC), new Payload(halfAPair)));
+        assertThat(send(with(claims -> claims.put("exp", 1))).code()).isEqualTo("expired_token");
+        assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void aTokenHasNoSayInHowItIsVerified() throws Exception {
+        start();
+        Payload claims = new Payload(provider.claims("ann"));
+        ECKey stranger = ec("ec");
+        JWK publicAsSecret = new OctetSequenceKey.Builder(RSA.toPublicKey().getEncoded()).build();
+        for (JWSAlgorithm mac : List.of(JWSAlgorithm.HS256, JWSAlgorithm.HS512)) {
+            assertInvalid(Provider.sign(publicAsSecret, new JWSHeader.Builder(mac).keyID("rsa"), claims));
+        }
+        for (String header : List.of("{\"alg\":\"none\"}", "null", "[".repeat(4_000))) {
+            assertInvalid(Base64URL.encode(header) + "." + claims.toBase64URL() + ".");
+        }
+        assertInvalid(Provider.sign(RSA, new JWSHeader.Builder(JWSAlgorithm.PS256).keyID("rsa"), claims));
+        assertInvalid(Provider.sign(EC, Provider.header(EC).keyID("rsa"), claims));
+        assertInvalid(Provider.sign(EC, Provider.header(EC).criticalParams(Set.of("b64")), claims));
+        assertInvalid(Provider.sign(EC, Provider.header(EC).type(new JOSEObjectType("logout+jwt")), claims));
+        assertInvalid(provider.token(EC, "ann") + "=");
+        try (Provider own = new Provider("", stranger)) {
+            assertInvalid(Provider.sign(
+                    stranger,
+                    Provider.header(stranger).jwk(stranger.toPublicJWK()).jwkURL(own.url()),
+                    claims));
+            assertThat(own.fetches).hasValue(0);
+        }
+        assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void unfitKeysAreLeftOutAndSpoilNoOthers() throws Exception {
+        RSAKey weak = rsa(1_024, "weak");
+        ECKey forEncryption = ec("enc");
+        provider.publish(
+                weak, new ECKey.Builder(forEncryption).keyUse(KeyUse.ENCRYPTION).build(), EC);
+        provider.body = provider.body.replace("[", "[null, 7, {\"kty\": \"RSA\"}, {\"kty\": \"new\"}, ");
+        start();
+        JWSObject weaklySigned = new JWSObject(Provider.header(weak).build(), new Payload(provider.claims("ann")));
+        weaklySigned.sign(new RSASSASigner(weak.toPrivateKey(), Set.of(AllowWeakRSAKey.getInstance())));
+
+        assertInvalid(weaklySigned.serialize());
+        assertInvalid(provider.token(forEncryption, "ann"));
+        assertThat(send(provider.token(EC, "ann")).status()).isEqualTo(201);
+    }
+
+    @Test
+    void aCachedTokenEndsAtItsExp() throws Exception {
+        start();
+        String token = provider.token(EC, "ann");
+        assertThat(send(token).status()).isEqualTo(201);
+
+        skippedWallSeconds.set(3_601);
+
+        assertThat(send(token).code()).isEqualTo("expired_token");
+    }
+
+    @Test
+    void aNewKeyWorksAtOnceAndAWithdrawnOneEndsItsCachedTokens() throws Exception {
+        start();
+        String old = provider.token(RSA, "ann");
+        assertThat(send(old).status()).isEqualTo(201);
+
+        ECKey next = ec("next");
+        provider.publish(next);
+
+        assertThat(send(provider.token(next, "ann")).status()).isEqualTo(201);
+        assertInvalid(old);
+    }
+
+    @Test
+    void aWithdrawalIsNoticedUnasked() throws Exception {
+        start();
+        String token = provider.token(RSA, "ann");
+        assertThat(send(token).status()).isEqualTo(201);
+
+        provider.publish(EC);
+        skippedNanos.set(KeySet.REFRESH.toNanos());
+
+        while (send(token).status() == 201) {
+            Thread.sleep(20);
+        }
+        skippedNanos.set(0);
+        assertInvalid(token);
+    }
+
+    @Test
+    void aProviderWithOneUnnamedKeyCanRotateIt() throws Exception {
+        ECKey first = ec(null);
+        ECKey second = ec(null);
+        provider.publish(first);
+        start();
+        assertThat(send(provider.token(first, "ann")).status()).isEqualTo(201);
+
+        provider.publish(second);
+
+        assertThat(send(provider.token(second, "ann")).status()).isEqualTo(201);
+    }
+
+    @Test
+    void knownKeysServeWhileTheProviderFailsAndAcrossARestart() throws Exception {
+        start();
+        assertThat(send(provider.token(EC, "ann")).status()).isEqualTo(201);
+        String good = provider.body;
+        List<Runnable> failures = List.of(
+                () -> provider.status = 500,
+                () -> provider.status = 302,
+                () -> provider.body = "<html>",
+                () -> provider.body = "null",
+                () -> provider.body = good + " ".repeat(1 << 20),
+                provider::close);
+        for (Runnable failure : failures) {
+            stop();
+            provider.status = 200;
+            failure.run();
+            start();
+
+            assertRefused(send(provider.token(ec("unknown"), "ann")), "unavailable");
+            assertThat(send(provider.token(RSA, "bob")).status()).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void aSilentProviderHoldsUpNobodyElseAndAnExpiredWaiterStartsNothing() throws Exception {
+        start();
+        assertThat(send(provider.token(EC, "ann")).status()).isEqualTo(201);
+        ECKey next = ec("next");
+        provider.gate = new CompletableFuture<>();
+        provider.publish(EC, next);
+
+        try (Wire wire = wire(Protocol.HTTP_2)) {
+            assertRefused(
+                    wire.call(checkout(provider.token(next, "late")).set("deadline-ms", "100")),
+                    "expired",
+                    "unavailable");
+            assertThat(wire.call(checkout(provider.token(EC, "bob"))).status()).isEqualTo(201);
+            provider.gate.complete(null);
+            assertThat(wire.call(checkout(provider.token(next, "cy"))).status()).isEqualTo(201);
+        }
+        assertThat(submitted).hasSize(3);
+    }
+
+    @Test
+    void unknownKeysCauseFewFetches() throws Exception {
+        long began = System.nanoTime();
+        start();
+        List<Answer> answers = new ArrayList<>();
+        try (Wire wire = wire(Protocol.HTTP_2)) {
+            for (int i = 0; i < 200; i++) {
+                String token = Provider.sign(EC, Provider.header(EC).keyID("k" + i), new Payload(provider.claims("a")));
+                answers.add(wire.call(checkout(token).set("deadline-ms", "200")));
+            }
+        }
+        int fetches = provider.fetches.get();
+
+        assertThat((long) fetches)
+                .isLessThanOrEqualTo(KeySet.BURST
+                        + Duration.ofNanos(System.nanoTime() - began).dividedBy(KeySet.GAP));
+        assertThat(answers)
+                .filteredOn(answer -> answer.status() != 401)
+                .isNotEmpty()
+                .allSatisfy(answer -> assertRefused(answer, "unavailable", "expired"));
+    }
+
+    private void start() {
+        start(provider.as(Role.SHOPPER));
+    }
+
+    private void start(Issuer... issuers) {
+        gateway = new TestGateway(
+                (attempt, done) -> {
+                    submitted.add(attempt.request().getCaller());
+                    done.accept(TestGateway.receipt(attempt));
+                },
+                clock -> {
+                    signIn = new SignIn(
+                            List.of(issuers),
+                            dir,
+                            () -> clock.nanos() + skippedNanos.get(),
+                            () -> Instant.now().plusSeconds(skippedWallSeconds.get()));
+                    return signIn;
+                },
+                List.of());
+    }
+
+    private String with(Consumer<Map<String, Object>> change) throws JOSEException {
+        Map<String, Object> claims = provider.claims("ann");
+        change.accept(claims);
+        return Provider.sign(EC, Provider.header(EC), new Payload(claims));
+    }
+
+    private Wire wire(Protocol protocol) throws IOException {
+        return protocol.over(requireNonNull(gateway).socket());
+    }
+
+    private Answer send(String token) throws IOException {
+        try (Wire wire = wire(Protocol.HTTP_2)) {
+            return wire.call(checkout(token));
+        }
+    }
+
+    private static Call checkout(String token) {
+        return Call.checkout("k").set("authorization", "Bearer " + token).set("deadline-ms", "25000");
+    }
+
+    private void assertInvalid(String token) throws IOException {
+        Answer answer = send(token);
+        assertThat(answer.code()).as(token).isEqualTo("invalid_token");
+        assertThat(answer.headers()).containsEntry("outcome", "refused").containsKey("www-authenticate");
+    }
+
+    private static void assertRefused(Answer answer, String... codes) {
+        assertThat(answer.code()).isIn(List.of(codes));
+        assertThat(answer.headers()).containsEntry("outcome", "refused").containsKeys("retry-after", "retry-after-ms");
+    }
+
+    private static RSAKey rsa(int bits, String id) {
+        try {
+            return new RSAKeyGenerator(bits, true).keyID(id).generate();
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static ECKey ec(@Nullable String id) {
+        try {
+            return new ECKeyGenerator(Curve.P_256).keyID(id).generate();
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tallowpay.system;
+
+import static dev.tallowpay.system.Shell.tallowpay;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.sun.net.httpserver.HttpServer;
+import dev.tallowpay.client.ClientSettings;
+import dev.tallowpay.client.Messages.Basket;
+import dev.tallowpay.client.Messages.Item;
+import dev.tallowpay.client.Outcome;
+import dev.tallowpay.client.TallowpayClient;
+import dev.tallowpay.cluster.Cluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+/** The steps of docs/sign-in.md, on real processes. */
+class ProviderSignInTest extends CommandTest {
+    private static final String SHAPE = "gateway: 1\npricing: 1\nledger: 1\nstore: 3\n";
+    private static final String SHOP = "https://shop.example";
+
+    @Test
+    void aProviderThatIsAddedToARunningClusterServesAndOutlivesARestartAndARestore() throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("k").generate();
+        HttpServer provider = publish(key);
+        Path d = dir.resolve("d");
+        Path file = Files.writeString(dir.resolve("t.yaml"), SHAPE);
+        try (TestCluster cluster = TestCluster.up(d, file.toString())) {
+            Files.writeString(file, SHAPE + """
+                    issuers: [{issuer: login, jwks_url: "http://127.0.0.1:%s/", audience: shop, role: shopper}]
+                    cors_origins: [%s]
+                    """.formatted(provider.getAddress().getPort(), SHOP));
+            assertThat(tallowpay("apply", "--dir", d, "--topology", file).ok()).contains("until you restart them");
+            restartGateway(d);
+            URI gateway = cluster.gateway(0).url();
+            var token = new AtomicReference<>(token(key, 3_600));
+            var client = new TallowpayClient(ClientSettings.of(List.of(gateway), token::get));
+            String id = client.accountId().send().orElseThrow().id();
+            cluster.write("operator:o", "POST /v1/top-ups", "t", "{\"shopper\": \"" + id + "\", \"amount\": 500}");
+            cluster.write("merchant:m1", "PUT /v1/products/a", "p", "{\"price\": 100}");
+
+            provider.stop(0);
+            restartGateway(d);
+            var payment = client.checkout(new Basket("m1", List.of(new Item("a", 1))), 100);
+            token.set(token(key, -1));
+            assertThat(payment.send().problem().orElseThrow().code()).isEqualTo("expired_token");
+            token.set(token(key, 7_200));
+            assertThat(payment.send().outcome()).isEqualTo(Outcome.APPLIED);
+            assertThat(client.account().send().orElseThrow().balance()).isEqualTo(400);
+
+            try (Nginx nginx = Nginx.start(dir, List.of(gateway.getAuthority()))) {
+                assertThat(allowedOrigins(nginx.url(), "OPTIONS")).containsExactly(SHOP);
+                assertThat(allowedOrigins(nginx.url(), "POST")).containsExactly(SHOP);
+            }
+            tallowpay("backup", "--dir", d, "--out", dir.resolve("b")).ok();
+            tallowpay("restore", "--from", dir.resolve("b"), "--dir", dir.resolve("r"))
+                    .ok();
+            assertThat(Cluster.open(dir.resolve("r")).topology().access())
+                    .isEqualTo(Cluster.open(d).topology().access());
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    private static void restartGateway(Path cluster) {
+        tallowpay("stop", "--dir", cluster, "gateway-0").ok();
+        tallowpay("up", "--dir", cluster).ok();
+    }
+
+    private static List<String> allowedOrigins(URI base, String method) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(base.resolve("/v1/checkouts"))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .header("Origin", SHOP)
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding())
+                    .headers()
+                    .allValues("Access-Control-Allow-Origin");
+        }
+    }
+
+    private static HttpServer publish(ECKey key) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(new JWKSet(key).toString().getBytes(UTF_8));
+            }
+        });
+        server.start();
+        return server;
+    }
+
+    private static String token(ECKey key, long seconds) throws JOSEException {
+        long expiry = Instant.now().getEpochSecond() + seconds;
+        JWSObject token = new JWSObject(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
+                new Payload(Map.of("iss", "login", "aud", "shop", "sub", "zoë@example.com", "exp", expiry)));
+        token.sign(new ECDSASigner(key));
+        return token.serialize();
+    }
+}

@@ -44,7 +44,8 @@ final class FollowerProgress {
     private boolean eligible;
     private long delayMicros;
 
-    FollowerProgress(Member member, int follower) {
+    FollowerProgress(Member member, int follower, long firstPipeline) {
+        pipeline = firstPipeline;
         this.member = member;
         this.follower = follower;
         log = member.log();
@@ -56,6 +57,10 @@ final class FollowerProgress {
 
     int follower() {
         return follower;
+    }
+
+    long pipeline() {
+        return pipeline;
     }
 
     long match() {

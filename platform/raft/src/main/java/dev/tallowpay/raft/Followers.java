@@ -16,6 +16,9 @@ final class Followers {
     private final Member member;
     private final Map<Integer, FollowerProgress> feeds = new TreeMap<>();
 
+    /** A follower echoes the highest that it has seen in the term, also from a feed that has since been dropped. */
+    private long firstPipeline;
+
     private Quorum quorum;
     private Quorum majorityOfVoters;
     private List<FollowerProgress> voters = List.of();
@@ -35,8 +38,14 @@ final class Followers {
         TreeSet<Integer> wanted = new TreeSet<>(member.host().peers());
         wanted.addAll(membership.members());
         wanted.remove(member.config().self());
+        for (FollowerProgress feed : all()) {
+            if (!wanted.contains(feed.follower())) {
+                firstPipeline = Math.max(firstPipeline, feed.pipeline() + 1);
+            }
+        }
         feeds.keySet().retainAll(wanted);
-        wanted.forEach(replica -> feeds.computeIfAbsent(replica, _ -> new FollowerProgress(member, replica)));
+        wanted.forEach(
+                replica -> feeds.computeIfAbsent(replica, _ -> new FollowerProgress(member, replica, firstPipeline)));
         voters =
                 all().stream().filter(feed -> membership.votes(feed.follower())).toList();
         others = all().stream().filter(feed -> !voters.contains(feed)).toList();

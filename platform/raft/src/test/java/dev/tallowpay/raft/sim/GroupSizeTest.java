@@ -121,6 +121,26 @@ class GroupSizeTest {
         group.settle();
     }
 
+    @Test
+    void aLearnerThatTheLeaderForgetsForAWhileStillGetsItsVote() {
+        Machine learner = group.add(9);
+        learner.start();
+        want(List.of(0, 1, 2, 3, 4));
+        for (int i = 0; i < 3; i++) {
+            group.world().runFor(500);
+            group.network().cut(0, 9);
+            group.world().runFor(300);
+            group.network().heal();
+        }
+        group.world().runFor(500);
+        group.machine(0).know(List.of(0, 1, 2, 3, 4));
+        group.world().runFor(300);
+
+        want(List.of(0, 1, 2, 3, 9));
+        group.world().runFor(4_000);
+        assertThat(group.judge().members().members()).containsExactly(0, 1, 2, 3, 9);
+    }
+
     private void want(List<Integer> voters) {
         for (Machine machine : group.machines()) {
             machine.know(group.machines().stream().map(Machine::self).toList());

@@ -42,12 +42,14 @@ final class Judge {
 
     private final Map<Integer, Long> lastTermFollowed = new HashMap<>();
     private final boolean seated;
+    private final boolean severalDisksMayBeLost;
 
     /** The last terms in which a replica has answered a leader, and has voted. */
     record Promises(long followed, long voted) {}
 
     Judge(Layout layout) {
         seated = layout.seated();
+        severalDisksMayBeLost = layout.lostDisks() > 1;
         lastMembers = Membership.of(Members.newBuilder()
                 .addAllVoters(layout.founders())
                 .addAllIncumbents(layout.founders())
@@ -80,6 +82,18 @@ final class Judge {
 
     void stored(int holder, Position entry) {
         copies.computeIfAbsent(entry, _ -> new HashSet<>()).add(holder);
+    }
+
+    /**
+     * If a voter and its candidate both lose their disks, nobody remembers the vote. But nobody can count it either, unless
+     * the candidate has already won.
+     */
+    void lostItsDisk(int candidate) {
+        if (severalDisksMayBeLost) {
+            votes.values()
+                    .forEach(given -> given.entrySet()
+                            .removeIf(vote -> vote.getValue() == candidate && !leaders.containsKey(vote.getKey())));
+        }
     }
 
     void declaredLost(int holder) {

@@ -252,6 +252,7 @@ final class Machine {
         saveState(disk.state(), disk.lineage());
         mayBegin = disk.mayBegin();
         diskLost = true;
+        group.judge().lostItsDisk(self);
         foreign = false;
     }
 

@@ -104,7 +104,12 @@ final class Obligations {
     void check() {
         if (!admitted && raft.admitted()) {
             admitted = true;
-            termAtAdmission = raft.term();
+            // A lone voter is admitted and stands in one tick.
+            termAtAdmission = raft.term()
+                    - (raft.state() == Raft.State.CANDIDATE
+                                    && raft.membership().members().size() == 1
+                            ? 1
+                            : 0);
             Judge.require(toldOfALoss || heardEnough(), "a replica took part before enough members had reported");
         }
         if (!rejoined && raft.state() != Raft.State.REJOINING) {

@@ -78,7 +78,7 @@ final class Saboteur {
         group.network().isolate(voter);
         world.after(world.between(100, 2_000), () -> {
             group.network().heal();
-            if (zeal > 0) {
+            if (zeal > 0 && group.machines().size() > 1) {
                 lose.accept(otherThan(voter));
                 group.network().isolate(otherThan(voter).self());
             }

@@ -93,7 +93,10 @@ class DamagedFolderTest {
             stores.stop(follower);
             Folders.delete(stores.folder(follower));
 
-            flipABit(largest(stores.folder(leader).resolve("log"), ".log"));
+            // Either may lead by the time that the follower is up, and a sound log would need no snapshot.
+            for (int source : List.of(leader, (leader + 2) % 3)) {
+                flipABit(largest(stores.folder(source).resolve("log"), ".log"));
+            }
             stores.start(follower);
 
             awaitRepair(stores, follower);

@@ -100,6 +100,13 @@ Most of the rival's gain comes from having six voters, and the core can run six 
 Groups of five get the faults of three, full disks, partitions into two sides, and lost disks whose replica cannot hear the leader or a candidate. In a third of the seeds one machine then stays dead, and the group must recover.
 In a second simulation groups grow, shrink and replace members, without waiting for the last change, while single machines are told to want other voters.
 
+3,000 seeds of each pass, as do 750 with two lost disks at a time among five that wait for every report, and 3,000 of each simulation of three. The first long run, of 2,000 seeds, failed 23 times.
+22 were mistakes of the simulation, about a lone voter and about a vote that both sides had lost. The last was a bug that had been there before: a leader that dropped a learner and fed it again within one term
+counted its pipelines from 0, the learner echoed a higher number, and its acknowledgements were ignored until the next election.
+
+On real processes, a shard was upgraded from 5835c905 node by node under checkouts, twice. Between the steps a replica of either release was voted out and taken back, by a leader of either release.
+Of some 8,000 payments in each run every fifth was sent again, and each was answered as a replay.
+
 Ten more bugs are planted, among them a quorum that is too small in each of commits, reads, votes, pre-votes and reports. Each is found in the default 100 seeds. An eleventh, that the founders are not written to the log,
 was found in none, since every growth writes them too; it has a test of its own. Most are caught as a broken step of the argument and not as a lost write. There is no exhaustive model of the protocol, so the argument above is checked only by these runs.
 

@@ -1,6 +1,8 @@
 package dev.tallowpay.store.cold;
 
 import dev.tallowpay.overload.Clock;
+import dev.tallowpay.rpc.BackgroundThreads;
+import dev.tallowpay.rpc.Tier;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,13 +41,20 @@ public final class Fetchers {
     public Fetchers(Lane lane, Clock clock) {
         this.lane = lane;
         this.clock = clock;
+        ThreadFactory named =
+                Thread.ofPlatform().name("fetch-" + lane.label()).daemon().factory();
         threads = new ThreadPoolExecutor(
                 lane.threads(),
                 lane.threads(),
                 1,
                 TimeUnit.MINUTES,
                 queue,
-                Thread.ofPlatform().name("fetch-" + lane.label()).daemon().factory());
+                work -> named.newThread(() -> {
+                    if (lane.isBackground()) {
+                        BackgroundThreads.confineCaller(Tier.STORE);
+                    }
+                    work.run();
+                }));
         threads.allowCoreThreadTimeOut(true);
     }
 

@@ -46,6 +46,11 @@ public enum Lane {
         return threads;
     }
 
+    /** Whether its threads keep to a quarter of the CPUs. They come in bursts, which would delay the loops. */
+    boolean isBackground() {
+        return this == PAGES || this == LOG;
+    }
+
     /** One request leaves half of the threads to others. */
     int threadsForOne() {
         return this == LOG ? threads : threads / 2;

@@ -85,6 +85,6 @@ At 80,000 a second the tunnels were 70 to 80% busy before any fault, and the ret
 a greeting or more. That is twenty times the packets of a served call, so a full network stays full. A gateway whose CPU is short favours its open connections, but a network's queue favours nobody. The holders were out of CPU by then as well, so these runs would have been void.
 
 The cure is a budget for handshakes like that for retries: a fleet that fails must not send more packets than one that is served. Dropping the survey leaves the greeting, and a device cannot reuse that connection with `java.net.http`. So it takes
-a client with its own HTTP/2, which asks for room on a connection that it has. Leaving the network half idle [turned out not to be enough](load-K9-handshakes-fill-link.md).
+a client with its own HTTP/2, which asks for room on a connection that it has. Leaving the network half idle [turned out not to be enough](bugs/load-K9-handshakes-fill-link.md).
 
 Moving home every two minutes also costs a fleet of 2 million 14,000 handshakes a second, or seven cores. A longer lease would be cheaper, and slower to refill a restarted gateway. It was not tried.

@@ -16,7 +16,7 @@ way back from a cold start with a machine missing.
 
 The first was the plan, and was dropped before it was built, for the circle in its first sentence. What makes the third safe is that nothing rests on the map: a group's
 log decides [its members](membership.md) and its slots. So the map needs to converge, and not to be agreed.
-That was wrong for `replace`, and versions are [now agreed](record-K3-two-maps-one-version.md), in place of the second and third points below.
+That was wrong for `replace`, and versions are [now agreed](bugs/record-K3-two-maps-one-version.md), in place of the second and third points below.
 
 - Both ends of a link name their version when it opens and when that changes: 13 bytes. A node that is behind fetches the text from one peer, and from another if that takes 250 ms.
 - A command offers version n + 1 to the first store node that answers, which takes it only if it has n or less. Commands on all hosts therefore take turns, without a lock.

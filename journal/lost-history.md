@@ -37,4 +37,4 @@ which group to put back. After each election a shard sends every other an empty 
 ## Limits
 
 As first built, a rollback over a time without settlement left no witness, and a shard answered from its old data until one was heard. Both were closed later, the second
-by the wait that is rejected above: see [witnesses](record-K1-rollback-never-noticed.md) and [probation](record-K1-rolled-back-shard-answers.md).
+by the wait that is rejected above: see [witnesses](bugs/record-K1-rollback-never-noticed.md) and [probation](bugs/record-K1-rolled-back-shard-answers.md).

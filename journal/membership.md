@@ -80,7 +80,7 @@ replica as it rejoins, instead of waiting for the damage.
 | A survivor passes over the witness | 0; seed 10,342 does |
 | A change does not wait for the term's first entry | 0; seed 16,057 does |
 
-The rarest show that a clean run is evidence and no proof. The test then tried a known seed for each bug first; now [all are found in the default seeds](simulations-miss-planted-bugs.md).
+The rarest show that a clean run is evidence and no proof. The test then tried a known seed for each bug first; now [all are found in the default seeds](bugs/simulations-miss-planted-bugs.md).
 
 ## On real processes
 
@@ -99,5 +99,5 @@ After a cold start of three hosts with one missing, which had held one of only t
 
 ## Not covered
 
-- Two commands that give one generation to two addresses, on both sides of a partition, made two replicas with one number, until [versions of the map were agreed](record-K3-two-maps-one-version.md).
-- A group whose leaders changed more often than every 30 s voted nobody out, and a replica with a full disk keeps its vote: see [what became of both](vote-out-across-leaders.md).
+- Two commands that give one generation to two addresses, on both sides of a partition, made two replicas with one number, until [versions of the map were agreed](bugs/record-K3-two-maps-one-version.md).
+- A group whose leaders changed more often than every 30 s voted nobody out, and a replica with a full disk keeps its vote: see [what became of both](bugs/vote-out-across-leaders.md).

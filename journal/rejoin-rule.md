@@ -34,7 +34,7 @@ Ask both, or since [members can change](membership.md), all the others; docs/sto
 
 ## Does the simulation find bugs?
 
-It passed on its first run, which proves little. A script, since [moved into the tests](simulations-miss-planted-bugs.md), planted one bug at a time. With faults at random times, six of fifteen bugs went unnoticed. We
+It passed on its first run, which proves little. A script, since [moved into the tests](bugs/simulations-miss-planted-bugs.md), planted one bug at a time. With faults at random times, six of fifteen bugs went unnoticed. We
 then aimed faults at the first milliseconds of each term, replayed old reports and votes at replicas that were asking for new ones, and judged each vote as a promise
 instead of waiting for the damage:
 

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 FINDS = Path(__file__).resolve().parent.parent
-README = FINDS.parent.parent / "README.md"
+KNOWN_ISSUES = FINDS.parent.parent / "docs" / "known-issues.md"
 MARKS = ("always", "sometimes", "alone")
 
 
@@ -19,9 +19,8 @@ def open_bugs():
 
 
 def disagreements(marks, every):
-    """Each open bug has a script and is named under the README's known issues, which name no other."""
-    section = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"\(harness/finds/([^/)]+)/run\)", section))
+    """Each open bug has a script and is named among the known issues, which name no other."""
+    listed = set(re.findall(r"\(\.\./harness/finds/([^/)]+)/run\)", KNOWN_ISSUES.read_text()))
     return [
         *(f"open.txt: {name} has no script" for name in marks if name not in every),
         *(
@@ -29,7 +28,7 @@ def disagreements(marks, every):
             for n, mark in marks.items()
             if mark not in MARKS
         ),
-        *(f"README.md: {name} is not a known issue" for name in marks if name not in listed),
+        *(f"known-issues.md: {name} is missing" for name in marks if name not in listed),
         *(f"open.txt: {name} is a known issue, and is missing" for name in listed - set(marks)),
     ]
 

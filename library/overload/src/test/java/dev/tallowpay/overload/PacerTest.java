@@ -33,7 +33,7 @@ class PacerTest {
         assertThat(new PacerTest().worstWindow(seed, 0)).isLessThanOrEqualTo(1.2);
     }
 
-    /** Expected to fail: see journal/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
     @Test
     void holdsOfUpTo170MillisecondsStillPassTheBound() {
         double worst = LongStream.range(0, 60)
@@ -125,7 +125,7 @@ class PacerTest {
         assertThat(released / (5000.0 * SECONDS)).isBetween(0.175 - 0.06, 0.175 - 0.05);
     }
 
-    /** Expected to fail: see journal/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
     @Test
     void aSteadyWaitToBeReadStillTurnsBookedRetriesAway() {
         assertThat(new PacerTest().partOfFullBookReleased(0)).isGreaterThan(0.99);
@@ -142,7 +142,7 @@ class PacerTest {
         assertThat(booked.refused(11.21, SECONDS)).as("after the window").isZero();
     }
 
-    /** Expected to fail: see journal/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/load-K19-simulated-amplification.md. It passes for as long as the bug shows. */
     @Test
     void aHiccupThatHoldsUpAFullBookStillPassesTheBound() {
         fullBook(PacerTest::waitInHiccup);
@@ -157,7 +157,7 @@ class PacerTest {
                 .isLessThan(1.225);
     }
 
-    /** Expected to fail: see journal/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/pacer-steady-wait-cuts-spare.md. It passes for as long as the bug shows. */
     @Test
     void aQueueThatStandsForAWhileStillDisplacesOverASixthOfASecondsRetries() {
         Booked booked = fullBook(t -> t >= 10 && t < 10.8 ? 0.041 : 0);

@@ -57,7 +57,7 @@ final class JvmCommand {
     /** A smaller heap is chosen to save memory, and holds too few requests for long pauses. */
     private static final int ROOMY_HEAP_MIB = 512;
 
-    /** glibc would keep all that a store's largest merge has freed. See journal/store-resident-memory-creeps.md. */
+    /** glibc would keep all that a store's largest merge has freed. See journal/bugs/store-resident-memory-creeps.md. */
     private static final String TRIM = "-XX:TrimNativeHeapInterval=5000";
 
     private final Folder folder;

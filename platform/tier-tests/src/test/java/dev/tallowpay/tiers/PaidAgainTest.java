@@ -194,7 +194,7 @@ class PaidAgainTest extends Shop {
         assertExactlyRefundable(300, this::refundOfAnOlderRelease);
     }
 
-    /** A known issue: see journal/ops-refund-of-lost-credit-waits-for-ever.md. */
+    /** A known issue: see journal/bugs/ops-refund-of-lost-credit-waits-for-ever.md. */
     @Test
     void expectedToFailARefundOfALostCreditGetsAFinalAnswer() throws IOException {
         Shard merchants = world.shards.getLast();
@@ -224,7 +224,7 @@ class PaidAgainTest extends Shop {
         assertThat(calls).hasSize(3);
     }
 
-    /** A known issue: see journal/record-excessive-refunds-overdraw-retry-budget.md. */
+    /** A known issue: see journal/bugs/record-excessive-refunds-overdraw-retry-budget.md. */
     @Test
     void expectedToFailSoIsOneOfAnOrderThatWasPaidTwice() throws IOException {
         payAndLose(100, 0);

@@ -50,7 +50,7 @@ class ClosingTest {
     }
 
     /**
-     * Expected to fail: see journal/load-K24-slow-close.md. It passes for as long as the bug shows. The new processes see only
+     * Expected to fail: see journal/bugs/load-K24-slow-close.md. It passes for as long as the bug shows. The new processes see only
      * the refused retry, which nothing tells from a first attempt.
      */
     @ParameterizedTest
@@ -113,7 +113,7 @@ class ClosingTest {
         assertDoubtsEndInTimeWithinTheBound(backend);
     }
 
-    /** Expected to fail the bound: see journal/record-close-after-hang-up-starves.md. It passes for as long as the bug shows. */
+    /** Expected to fail the bound: see journal/bugs/record-close-after-hang-up-starves.md. It passes for as long as the bug shows. */
     @Test
     void urgentClosesAmongBookedOnesJustPassTheBound() {
         Backend backend = stallWithHangUps(20, true, true, 1);

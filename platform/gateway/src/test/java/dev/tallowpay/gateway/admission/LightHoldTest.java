@@ -25,7 +25,7 @@ class LightHoldTest {
         assertThat(servedInHold(gateways, 1, perSecond, seed)).isGreaterThan(0.93);
     }
 
-    /** Expected to fail: see journal/edge-shallow-hold-refuses.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/edge-shallow-hold-refuses.md. It passes for as long as the bug shows. */
     @Test
     void inALargeFleetItStillDoes() {
         assertThat(servedInHold(40, 39, 2000, 1)).isBetween(0.8, 0.9);

@@ -132,7 +132,7 @@ class LightTrafficTest {
         assertThat(servedAt).filteredOn(at -> at <= STALL_ENDS + 15 * SECOND).hasSizeGreaterThan(190);
     }
 
-    /** Expected to fail: see journal/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/record-closes-starve-in-light-traffic.md. It passes for as long as the bug shows. */
     @Test
     void withAGatewayDownKeysInDoubtAreStillClosedLate() {
         var shop = new Cluster(2, 1, 20);

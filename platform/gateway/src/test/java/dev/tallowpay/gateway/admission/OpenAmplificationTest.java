@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Expected failures: simulated cases in which the bound of 1.2 is broken. One that begins to hold fails here, and belongs in
- * {@link AmplificationTest}. See journal/load-K19-simulated-amplification.md.
+ * {@link AmplificationTest}. See journal/bugs/load-K19-simulated-amplification.md.
  */
 class OpenAmplificationTest {
     private static final double BOUND = 1.2;

@@ -42,7 +42,7 @@ class SpreadingTest {
         assertThat(periodsSpread(100, 0.1, true)).isEqualTo(9);
     }
 
-    /** Expected to fail: see journal/gateway-quota-keeps-helpers.md. It passes for as long as the bug shows. */
+    /** Expected to fail: see journal/bugs/gateway-quota-keeps-helpers.md. It passes for as long as the bug shows. */
     @Test
     void underAQuotaOfOneCoreTheyAreStillUsedThoughNothingIsShed() {
         assertThat(periodsSpread(1_000, 1, false))

@@ -101,7 +101,7 @@ class WakingTest {
             Protocol protocol, int connections, int requestsEach, boolean connectedBefore) throws Exception {
         List<Answer> answers = throughAFreeze(protocol, connections, requestsEach, connectedBefore, 30_000, 300);
 
-        // New connections can be closed unread: see journal/load-woken-gateway-drops-new-connections.md.
+        // New connections can be closed unread: see journal/bugs/load-woken-gateway-drops-new-connections.md.
         assertThat(passedOn)
                 .hasSizeGreaterThanOrEqualTo(connectedBefore ? connections * requestsEach / 2 : 0)
                 .allMatch(key -> key.startsWith("30000-"));

@@ -26,7 +26,7 @@ class OldSpellingsTest {
         }
     }
 
-    /** A known issue, and the price of the test above: see journal/store-quoted-key-answers-for-bare-key.md. */
+    /** A known issue, and the price of the test above: see journal/bugs/store-quoted-key-answers-for-bare-key.md. */
     @Test
     void expectedToFailAKeyThatWasClosedInQuotesLeavesTheBareKeyOpen(@TempDir Path folder) throws IOException {
         try (Replica rebuilt = new Replica(folder, 0, 1)) {

@@ -1,0 +1,380 @@
+# Bugs
+
+One entry for each bug: how it showed, its cause, its fix and its test. The [known issues](../../docs/known-issues.md) are those still open.
+
+## The store and replication
+
+- [One parcel deposed its destination's leader again and again](core-big-parcel-deposes-leader.md)
+- [A backlog of credits never crossed a slow link](core-big-parcel-never-settles.md)
+- [A caller that missed `accept-loss` stopped the group again](core-late-witness-revives-accepted-loss.md)
+- [A node that came back on another machine looked like its callers' standstill](core-longer-uptime-drops-calls.md)
+- [A replica without its lineage refused its own folder](core-missing-lineage-refused.md)
+- [A node that could open no file for a moment exited](core-no-descriptor-ends-node.md)
+- [A disk without inodes ended its replica](core-out-of-inodes-ends-replicas.md)
+- [A passing read error stopped a shard whose files were whole](core-passing-read-error-ends-shard.md)
+- [After its callers pause, a healthy cluster refuses fresh keys](core-pause-of-callers-refuses-fresh-keys.md)
+- [A paused pricing node used a replaced price](core-paused-vm-uses-old-price.md)
+- [A group that had gone back did not wait for its pricing nodes](core-pricing-witness-not-awaited.md)
+- [The scrub passed a journal that had lost its end](core-scrub-misses-short-journal.md)
+- [A leader with slow reads never handed over](core-slow-reads-keep-leader.md)
+- [A gateway's standstill during a stall blocked its queue](core-standstill-blocks-gateway-queue.md)
+- [After a node's clock stood still, it ran expired work for hours](core-suspended-node-runs-expired-work.md)
+- [A suspended pricing node charged a replaced price](core-suspended-pricing-charges-old-price.md)
+- [A second `accept-loss` put the term ahead of the clock](core-third-loss-revives-accepted-loss.md)
+- [A leader that callers could not reach kept its shard](core-unreachable-leader-stays.md)
+- [Catalog uploads filled the store's heap](engine-imports-fill-store-heap.md)
+- [A journal position had 44 bits and no guard](journal-position-overflow.md)
+- [A backlog of bulky entries could fill a replica's memory](K13-bulky-replay.md)
+- [Moved keys of edits never expired](K15-moved-keys-never-expire.md)
+- [A pricing node's prices passed their fifth of the heap after a growth](K16-prices-pass-their-share.md)
+- [The runs' tables of contents grew for ever](K16-run-contents.md)
+- [A lost price that was read ahead of the feed stayed for good](lost-price-read-ahead.md)
+- [Three gaps in how bad requests are answered and described](oversized-and-unreadable-requests.md)
+- [Nothing compares the replicas' contents](replicas-are-not-compared.md)
+- [An edit of a left-out host's topology.yaml undid an earlier apply](stale-topology-undoes-apply.md)
+- [The wait that accept-loss ended returns at the next election](store-accept-loss-wait-returns.md)
+- [Under a locale with other digits, a replica could not find its log](store-arabic-locale-forgets-log.md)
+- [A wall clock that stepped back froze a merge](store-clock-back-stalls-merge.md)
+- [One failed sync made a replica discard its log and state](store-failed-sync-discards-replica.md)
+- [A flipped bit in a replica's label is never repaired](store-flipped-label-never-repaired.md)
+- [A full disk kept two healthy replicas from rejoining](store-floor-from-full-disk.md)
+- [Flushes did not sync as they wrote](store-flushes-sync-late.md)
+- [Nothing kept a second process out of some data folders](store-folder-not-locked.md)
+- [No node was launched while the cluster's folder was on a full disk](store-full-folder-launches-nothing.md)
+- [Under a translated locale, a replica exited on a full disk](store-german-locale-full-disk.md)
+- [Merges could use every CPU](store-merges-use-every-cpu.md)
+- [A missing MANIFEST ended every start](store-missing-manifest.md)
+- [Putting the newest data back destroyed it](store-newest-data-put-back-is-overwritten.md)
+- [Newest data that is put back is still overwritten if the watermarks went back too](store-put-back-still-overwritten.md)
+- [On data of 0.3.0, a key that was quoted with spaces answers for the bare key](store-quoted-key-answers-for-bare-key.md)
+- [A key that was closed in quotes under 0.4.0 differed between replicas](store-quoted-key-differs-by-replica.md)
+- [A replica passed `/readyz` while it needed a snapshot](store-ready-between-snapshots.md)
+- [A replica that was rebuilt from the log forgot the padded keys of 0.3.0](store-rebuilt-replica-forgets-padded-keys.md)
+- [A store's resident memory crept up](store-resident-memory-creeps.md)
+- [A rolling restart beside a dead group stops a healthy one](store-rolling-restart-beside-dead-group.md)
+- [The scrub did not check a table's filter](store-scrub-skips-filters.md)
+- [A key retired on a restored cluster returned with the next restore](store-second-restore-revives-key.md)
+- [A paused leader never served a snapshot again](store-snapshot-source-wedged.md)
+- [A replica that was started on a full disk exited](store-start-on-full-disk.md)
+- [A follower that could not write filled the leader's disk](store-stuck-follower-fills-leader.md)
+- [Three bad tables are not repaired once the logs have been cut](store-three-bad-tables-cut-log.md)
+- [A bad table in each of three replicas was not repaired](store-three-bad-tables.md)
+- [One unreadable block crashed a replica at every start](store-unreadable-block.md)
+- [A vote-out beside a full disk](store-vote-out-beside-full-disk.md)
+- [Gaps in the watermarks and the callers' word](store-watermark-gaps.md)
+- [Four leads around lost history that led to no change](store-witness-leads.md)
+- [Nobody was voted out while leaders kept changing](vote-out-across-leaders.md)
+
+## Histories under faults, and money
+
+- [A request without prices was refused after a second](late-refusal-for-prices.md)
+- [A paused virtual machine charges a replaced price](paused-vm-charges-old-price.md)
+- [A caller who hung up on a waiting write could not close its key for 30 s](record-close-after-hang-up-starves.md)
+- [Retried closes at an idle gateway pass the bound](record-closes-at-idle-gateway-amplify.md)
+- [After a gateway's pause, keys in doubt take 45 s to close](record-closes-late-after-gateway-pause.md)
+- [In light traffic, keys in doubt took over a minute to close](record-closes-starve-in-light-traffic.md)
+- [A close that counted its attempts waited behind the backlog](record-counted-close-waits-in-book.md)
+- [A dead shard's closes took the other shards' spare](record-dead-shards-closes-take-spare.md)
+- [Retries of excessive refunds overdraw the store's budget](record-excessive-refunds-overdraw-retry-budget.md)
+- [A few waiters waited for the end of the book](record-few-waiters-wait-for-the-book.md)
+- [Groups that lost their last writes together went unnoticed](record-K1-last-writes-rolled-back.md)
+- [A rollback that no witness survives](record-K1-no-witness-survives.md)
+- [The rollback of a cluster's only group was not noticed](record-K1-only-group-rolled-back.md)
+- [A rollback without a witness was never noticed](record-K1-rollback-never-noticed.md)
+- [A rolled-back group answered before its witness was heard](record-K1-rolled-back-shard-answers.md)
+- [Store hosts that go back as a whole](record-K1-whole-hosts-rolled-back.md)
+- [One bad block in each replica stopped the shard](record-K11-three-bad-blocks.md)
+- [A gateway that lost its callers sent all its waiters at once](record-K18-stopping-gateway-bursts.md)
+- [`replace` trusted a survivor's old disk](record-K2-replace-trusts-old-disk.md)
+- [`replace` trusted a survivor's recent copy](record-K2-replace-trusts-recent-disk.md)
+- [Two sides of a cut each made their own map](record-K3-two-maps-one-version.md)
+- [Every new map dropped the room that a gateway had promised](record-K31-new-map-drops-room.md)
+- [A folder copied before its first start founded every shard again](record-K4-copied-folder-founds-again.md)
+- [Every host set up again from the first hand-out founded the cluster again](record-K4-early-copies-on-every-host.md)
+- [New machines from the first hand-out found the cluster again](record-K4-early-copies-on-new-machines.md)
+- [Two hosts with different token keys both ran under `run`](record-K4-two-token-keys-run.md)
+- [A restore brought a retired token key back](record-K5-restore-revives-retired-key.md)
+- [A replay was refused while its merchant's shard was down](record-K6-replay-refused.md)
+- [A balance stopped at 2^63 - 1](record-K7-balance-saturates.md)
+- [The books never balanced after `accept-loss`](record-K7-books-after-accept-loss.md)
+- [A growth's target that goes back strands its slots](record-K8-rolled-back-target-strands-slots.md)
+- [A group that had lost history gave out its old prices](record-lost-history-sells-at-old-price.md)
+- [A paused machine with a pricing node and a ledger charged an old price](record-paused-host-charges-old-price.md)
+- [A paused machine quotes a replaced price](record-paused-host-quotes-old-price.md)
+- [A paused ledger charged checkouts that had expired](record-paused-vm-charges-held-checkouts.md)
+- [`accept-loss` reopened slots from half a copy](record-reopened-slots-come-from-half-a-copy.md)
+- [Repeated refunds of old orders wait for a reading of all the merchant's events](record-repeated-old-refunds-scan-the-feed.md)
+- [Retried closes passed the retry budget](record-retried-closes-amplify.md)
+- [A source that went back to before its move kept the credits of accounts that it had given away](record-rolled-back-source-keeps-credits.md)
+- [A ledger that woke from a suspension charged a replaced price](record-suspended-ledger-charges-old-price.md)
+- [In light traffic, a batch waited 30 s and was refused](record-waiters-expire-in-light-traffic.md)
+- [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)
+- [A query was ignored, and the answer was about somebody else](shop-query-ignored.md)
+- [A funded shopper was declined for good](shop-top-up-not-spendable.md)
+
+## Backup and restore
+
+- [A cut from a deposed leader](backup-deposed-leader-stale-cut.md)
+- [A backup whose restored cluster never survived a restart](backup-election-poisons-backup.md)
+- [`backup` failed under a path with an emoji](backup-emoji-folder-fails.md)
+- [A failed backup kept the files that it had fetched](backup-failure-frees-nothing.md)
+- [`up` gave a half-restored folder a topology](backup-interrupted-restore-then-up.md)
+- [Credits settled into a group that was known to be rolled back](backup-put-back-loses-credits.md)
+- [A restore refused tokens from before an unfinished rotation](backup-restore-drops-old-tokens.md)
+- [`rotate token` could not finish beside a host whose only gateway was a spare](backup-rotate-blocked-by-spare.md)
+- [One flipped bit gave a backup that lacked paid keys](backup-rotten-manifest-drops-writes.md)
+- [A rotation to a chosen key dropped the key before last](backup-second-rotation-drops-key.md)
+- [`backup --out s3://...` wrote to a local folder](backup-url-is-a-folder.md)
+
+## Shape, folders and keys
+
+- [apply put nodes in service that their callers could not reach](apply-lists-unreachable-nodes.md)
+- [A host with an old token key made another certificate authority](authority-from-unrotated-key.md)
+- [Hosts that share a home folder took each other's votes for their own](map-shared-home-mixes-receipts.md)
+- [Votes on the map that are forgotten, or overruled](map-votes-forgotten-or-overruled.md)
+- [After `accept-loss`, a growth's source swallowed confirmed credits](ops-accepted-source-swallows-credits.md)
+- [After `accept-loss`, a growth's source trusted a target that had gone back too](ops-accepted-source-trusts-rolled-back-target.md)
+- [`apply` moved slots away from nodes that were stuck on an old map](ops-apply-misses-nodes-on-old-map.md)
+- [`apply` that gave a host its DNS name stopped that host's stateless nodes](ops-apply-of-dns-names-stops-tiers.md)
+- [A backup lacked the gateways' own certificate](ops-backup-lacks-gateway-certificate.md)
+- [A backup overwrote the word of a retirement](ops-backup-overwrites-word-of-retirement.md)
+- [After a boot, a restore brought a retired key back](ops-boot-revives-key-of-roots-backup.md)
+- [`backup` on a stopped folder read its running copy](ops-copy-backs-up-the-original.md)
+- [Two small faults before a first start](ops-fresh-folder-slips.md)
+- [A gateway accepted a retired key that was left in `token.key.next`](ops-gateway-takes-stale-next-key.md)
+- [Generations of a backup shared one lock](ops-generations-share-a-lock.md)
+- [A growth never ended if a group had lost history](ops-growth-never-ends-under-lost-history.md)
+- [An IPv6 host could not link with an IPv4 one](ops-ipv6-host-cannot-link.md)
+- [One machine under two names held a group's majority](ops-one-machine-under-two-names.md)
+- [A key that 0.3.0 stored with a space could pay twice](ops-padded-key-pays-twice.md)
+- [A key that is paid again after `accept-loss` shares its order id](ops-paid-again-shares-order-id.md)
+- [A node that slept through a rotation blocked every later one](ops-paused-node-blocks-rotations.md)
+- [A gateway whose plan was taken back comes into service with a retired key](ops-plan-taken-back-keeps-retired-key.md)
+- [A replica whose plan was taken back keeps running](ops-plan-taken-back-leaves-replicas.md)
+- [A store group whose plan was taken back comes into service with a retired key](ops-plan-taken-back-lists-group-with-retired-key.md)
+- [A growth's source and target that went back together left slots unserved](ops-put-back-mid-growth-strands-slots.md)
+- [A refund of an order whose credit was lost gets 503 for ever](ops-refund-of-lost-credit-waits-for-ever.md)
+- [A refused `apply` had changed the cluster](ops-refused-apply-changes-the-cluster.md)
+- [A gateway that was removed while it was silent takes a retired key when it returns](ops-removed-gateway-takes-retired-key.md)
+- [A host that was given its DNS name could not run `apply` first](ops-renamed-host-cannot-apply-first.md)
+- [A restored folder lost its certificate when it was renamed](ops-renamed-restore-loses-certificate.md)
+- [`replace` started the new holder on a folder that was refused](ops-replace-keeps-refused-folder.md)
+- [A restore made a new key although the backup held the valid one](ops-restore-drops-next-key.md)
+- [A restore makes a new key although the backup holds one that was still accepted](ops-restore-drops-waiting-key-after-next-rotation.md)
+- [`restore` refused the topology that `backup` had written](ops-restore-refuses-own-topology.md)
+- [A restore brings back a retired key from a stale `token.key.next`](ops-restore-revives-stale-next-key.md)
+- [After a restore or an upgrade, a returning gateway took the retired key](ops-restored-gateway-takes-retired-key.md)
+- [Hosts that are restored with different token keys all serve](ops-restored-hosts-take-two-keys.md)
+- [After an `apply` by root, no node of the service's user started again](ops-root-apply-stops-every-start.md)
+- [`rotate link` waits for a replica that is moving to a dead host](ops-rotate-link-after-move-to-dead-host.md)
+- [A rotation skipped a store group that an unfinished `apply` was adding](ops-rotate-skips-arriving-group.md)
+- [A rotation skipped a host that an unfinished `apply` was adding](ops-rotate-skips-arriving-host.md)
+- [A running spare gateway that misses a rotation keeps the retired key](ops-rotate-skips-running-spare.md)
+- [A second restore borrowed the old folder's certificate](ops-second-restore-borrows-certificate.md)
+- [Gateways that were cut off while the pricing tier moved never learned the map](ops-silent-gateway-misses-the-map.md)
+- [A store host that a rotation had skipped kept the others from starting](ops-skipped-host-blocks-cold-start.md)
+- [`status` showed no change under way after a growth was interrupted](ops-status-hides-unfinished-growth.md)
+- [`status` did not name a spare gateway that still took a retired key](ops-status-misses-running-spare.md)
+- [`up` launched nothing while the cluster's folder was on a full disk](ops-up-fails-on-full-folder.md)
+- [`up` said "Taking writes" beside a group that had lost history](ops-up-passes-lost-history.md)
+- [An upgrade from 0.3.0 refuses a replica that was rebuilt](ops-upgrade-refuses-rebuilt-replica.md)
+- [A woken gateway whose plan was taken back took the retired key](ops-woken-arrival-takes-retired-key.md)
+- [A backup from a host that had missed a rotation held only the retired key](runbook-backup-on-spare-host-has-retired-key.md)
+- [`backup` replaced the only copy of lost writes, once the log had grown past it](runbook-backup-replaces-newer-history.md)
+- [No way on from a survivor that missed two changes of seat](runbook-one-of-three-after-two-replaces.md)
+- [After a shard lost writes, pricing nodes missed a later price for good](runbook-one-of-three-keeps-replaced-price.md)
+- [A power cut after a rotation left an empty key](runbook-power-cut-empties-rotated-key.md)
+- [A restore on a host without replicas left a folder that began empty](runbook-restore-of-nothing-begins-empty.md)
+- [A restore preferred the retired key of a folder that had gone back](runbook-restore-prefers-older-keys.md)
+- [apply does not start its own machine's nodes if they hold most replicas](seats-apply-does-not-start-own-stores.md)
+- [`apply` stopped live replicas, and called their data deletable](seats-apply-stops-other-hosts.md)
+- [`backup` failed if the cluster's folder was full or read-only](seats-backup-needs-room-in-folder.md)
+- [`apply` reported success for a plan that was taken back](seats-cancelled-apply-reports-success.md)
+- [A rotation in a copy of the folder retires the original's key in its backups](seats-clone-poisons-backups.md)
+- [A rotation on a clone of the machine replaced the original's key in its backups](seats-cloned-machine-poisons-backups.md)
+- [Killing each command at each of its steps](seats-commands-killed-at-each-step.md)
+- [A copy that ran on other hosts was taken for the original](seats-copy-on-other-hosts.md)
+- [An edit of `base_port` on one stopped host made other hosts' nodes exit](seats-edit-on-one-host-stops-others.md)
+- [A stopped folder took the map of its running copy](seats-folder-takes-map-of-its-copy.md)
+- [An interrupted `replace` could not be repeated](seats-interrupted-replace-cannot-be-repeated.md)
+- [A gateway on a machine with two addresses can refuse everything](seats-key-check-from-other-address.md)
+- [An apply that gives the store's host another address cannot be repeated](seats-killed-apply-cannot-be-repeated.md)
+- [A command that was killed as it launched a node lost track of it](seats-killed-command-orphans-node.md)
+- [No node could start once a lost machine's name stopped resolving](seats-lost-host-name-stops-starts.md)
+- [Naming a host moved its gateway to another port](seats-naming-a-host-moves-gateway-port.md)
+- [New commands failed against nodes of 0.4.0, with false reasons](seats-no-backup-during-upgrade.md)
+- [A host with an old map voted again](seats-old-map-votes-again.md)
+- [Spreading one machine over three gave up a replica too early](seats-one-machine-to-three.md)
+- [`replace --host` left the new host out of the map](seats-replace-new-host-forgotten.md)
+- [A gateway that was down during a retirement goes on taking the key](seats-returning-gateway-takes-retired-key.md)
+- [An `apply` that was held up removed a store group](seats-rival-apply-drops-groups.md)
+- [A backup by root shut the cluster's own user out](seats-root-backup-breaks-rotate.md)
+- [A rotation passed a silent store host, and the gateway could not restart](seats-rotate-skips-silent-store-host.md)
+- [`run` refused a machine's second container](seats-second-container-refused.md)
+- [A host that a rotation had skipped could keep a gateway from serving](seats-skipped-host-blocks-gateway.md)
+- [A stopped cluster's replicas could all be moved at once](seats-stopped-move-empties-shard.md)
+- [A store host that was given a gateway after the upgrade served the retired token key](seats-store-host-revives-retired-key.md)
+- [An unreadable file in the folder stopped every cold start](seats-stray-file-stops-cold-start.md)
+- [Turning `tls` on gave each host its own certificate authority](seats-tls-turned-on-splits-hosts.md)
+- [A rotation on a trial restore gives the real restore the trial's key](seats-trial-key-replaces-real-key.md)
+- [A clone with its original's id and network cards replaced the key in its backups](seats-twin-poisons-backups.md)
+- [Two `replace` commands ended a shard](seats-two-replaces-end-a-shard.md)
+- [`up` on a host without a gateway asked only `gateway-0`](seats-up-asks-only-gateway-0.md)
+- [A folder that 0.4.0 made and never ran was said to have run](seats-upgrade-before-first-start.md)
+- [After an upgrade a gateway exited, if 0.4.0 had rotated its key](seats-upgrade-ends-rotated-gateway.md)
+- [One frozen shard slowed checkouts within a healthy one](shape-K34-frozen-shard-slows-healthy-one.md)
+- [A ledger that is cut off from one shard keeps the outbox](shape-K35-cut-off-ledger-keeps-lease.md)
+- [A growth ended the new group's replicas with an out-of-memory error](shape-K36-growth-out-of-memory.md)
+- [After a leader is killed late in a large move, apply gives up](shape-K37-move-stands-still.md)
+- [After apply is killed in a growth, one group's stall spreads](shape-K38-stale-map-spreads-stall.md)
+- [`up` failed after an interrupted growth](shape-K39-up-fails-after-interrupted-growth.md)
+- [After a growth was taken back, the next was stuck on an old record](shape-K40-growth-stuck-on-stale-seat.md)
+- [`books` and `backup` failed while groups were being listed](shape-K41-books-fail-during-growth.md)
+
+## The gateway and admission
+
+- [Advances of a window's spare added up over flows and gateways](edge-advances-add-up.md)
+- [A write with a bad request line got no Outcome](edge-bad-request-line-has-no-outcome.md)
+- [One shopper's removed cart lines stalled its shard](edge-cart-churn-stalls-shard.md)
+- [Conditional writes were carried out](edge-conditional-writes.md)
+- [A full outbox was called a stall](edge-full-outbox-called-stall.md)
+- [A caller who half-closed lost its answers](edge-half-close-loses-answers.md)
+- [An oversized body ended unknown on Java 17](edge-large-body-hangs-java-17.md)
+- [Window updates were ignored after oversized headers](edge-large-headers-strand-other-answers.md)
+- [A healthy, lightly used cluster refused a quarter of bursty checkouts](edge-light-bursts-are-held.md)
+- [After a quiet gateway's pause, an idle cluster refused a third of its requests](edge-light-hold-refuses-a-third.md)
+- [Beside a dead machine, nginx uses up short deadlines](edge-nginx-spends-short-deadlines.md)
+- [A paid checkout with a padded key was replayed as not applied](edge-padded-replay-says-not-applied.md)
+- [A partial head was held for 120 s, not 10](edge-partial-head-held.md)
+- [After a gateway's pause, merely refused keys crowded out those in doubt](edge-pause-makes-refused-closes-urgent.md)
+- [Pipelined requests expired milliseconds after they were sent](edge-pipelined-requests-expire-early.md)
+- [Retries after order_not_settled or history_lost counted as first attempts](edge-postponed-retries-amplify.md)
+- [Price waiters pass the bound where each pricing node has little traffic](edge-price-waiters-pass-the-bound-when-spread.md)
+- [Checkouts that wait for a price reach the ledger twice](edge-price-waiters-pass-the-bound.md)
+- [Checkouts that wait for a price keep keys in doubt open](edge-price-waiters-starve-closes.md)
+- [In light traffic, long deadlines no longer waited out a stall](edge-quiet-gateway-drops-waiters.md)
+- [A restart of all gateways was taken for a handover](edge-restart-of-all-taken-for-handover.md)
+- [A hold in moderate traffic refused over a tenth of new requests](edge-shallow-hold-refuses.md)
+- [A stopping gateway never told a pipelining caller](edge-stopping-gateway-never-closes-pipeline.md)
+- [A stopping gateway lost the answers of callers on slow links](edge-stopping-gateway-resets-slow-http2.md)
+- [A stopping gateway lost the last answer of HTTP/2 over TLS](edge-stopping-tls-gateway-drops-last-answers.md)
+- [Some valid shoppers could not be topped up](edge-top-up-of-prefixed-id.md)
+- [A waiting batch takes the room of closes](edge-waiters-take-the-room-of-closes.md)
+- [`up` succeeded with an expired gateway certificate](gateway-expired-certificate-unnoticed.md)
+- [Under a quota of one core, a gateway keeps its helpers](gateway-quota-keeps-helpers.md)
+- [A gateway whose certificate did not fit its key was ready](gateway-wrong-key-passes-ready.md)
+- [A gateway host that missed a retirement went unseen](missed-retirement-goes-unseen.md)
+- [A frozen gateway behind nginx kept its keys](nginx-frozen-gateway.md)
+- [A steady wait to be read cuts the spare](pacer-steady-wait-cuts-spare.md)
+- [Hosts with one folder path overwrote each other's word of a retirement](same-path-hosts-share-a-note.md)
+- [A request seemed newer than it was](turn-without-a-poll.md)
+- [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
+
+## Under load
+
+- [What the fixes cost at the peak](cost-of-the-fixes.md)
+- [The demo with deadlines of 2 s](load-demo-with-short-deadlines.md)
+- [A drill with faults on the callers' link fails by chance](load-faults-on-callers-link-fail-by-chance.md)
+- [A full machine stays knocked over](load-K10-starved-machine.md)
+- [A gateway that cannot refuse fast enough](load-K14-gateway-falls-behind.md)
+- [A growth copies twice, and frees nothing](load-K15-growth-wastes-work.md)
+- [A stranger takes others' share](load-K17-stranger-takes-share.md)
+- [Simulated cases that pass the bound](load-K19-simulated-amplification.md)
+- [The adapters refuse after each short pause](load-K20-adapters-refuse-after-pauses.md)
+- [Late starts near capacity](load-K21-late-starts.md)
+- [Slow refusals near capacity](load-K22-slow-refusals.md)
+- [Recovery takes over 15 s](load-K23-slow-recovery.md)
+- [Closing a key takes over 15 s](load-K24-slow-close.md)
+- [A woken gateway hangs up](load-K25-woken-gateway-hangs-up.md)
+- [A cold cluster refuses checkouts](load-K26-cold-cluster-refuses.md)
+- [A crowd hurts its bystanders](load-K27-crowd-hurts-bystanders.md)
+- [Callers who do as they are told are refused](load-K28-callers-who-obey-are-refused.md)
+- [Refusals long after a fault](load-K29-refused-long-after-fault.md)
+- [Goodput dips in a change of shape](load-K30-resize-dips.md)
+- [The client after a graceful stop](load-K32-client-slow-after-stop.md)
+- [Shipped scenarios that miss their goals](load-K33-shipped-scenarios-fail.md)
+- [Handshakes keep a narrow link full](load-K9-handshakes-fill-link.md)
+- [Long deadlines are refused in a third stall](load-long-deadlines-refused.md)
+- [Replays pass the bound](load-replays-pass-the-bound.md)
+- [Cart edits ignore the hot merchant](load-T9-carts-ignore-hot-merchant.md)
+- [A woken gateway closes new connections, however long their callers can wait](load-woken-gateway-drops-new-connections.md)
+
+## The client, the library and balancers
+
+- [Three leads in the adapters and nginx](adapters-three-leads.md)
+- [Two ways in which a stall still gave a 500 with no hint](api-bare-500s-that-remain.md)
+- [`Context.fork()` kept the deadline in three cases](api-fork-still-drops-work.md)
+- [The gauges of a rebuilt client showed the old one](api-gauges-follow-first-client.md)
+- [The gRPC guard failed behind an asynchronous interceptor](api-grpc-async-interceptor-breaks-guard.md)
+- [A gRPC interceptor's own time counted as a queue](api-grpc-interceptor-counts-as-queue.md)
+- [A refusal in an asynchronous or forwarded Jersey resource became a 500](api-jersey-async-refusal-becomes-500.md)
+- [With Jersey, a refusal became a 500](api-jersey-refusal-becomes-500.md)
+- [A mistyped row in a pipelined upload got the good rows refused](api-pipelined-bad-row-refuses-the-rest.md)
+- [Spring's problem details made a 500 of a refusal](api-problem-details-hide-refusal.md)
+- [Prompt refunds were told to wait up to a minute](api-prompt-refunds-wait-a-minute.md)
+- [A redirected request repeats the first `Deadline-Ms`](api-redirect-repeats-deadline.md)
+- [Spring's read timeout gave a 500 with no hint](api-spring-read-timeout-gives-500.md)
+- [Spring's read timeout within a body gave a 500](api-spring-timeout-in-body-gives-500.md)
+- [Over TLS, a caller who closed its half got no answer](api-tls-half-close-loses-answer.md)
+- [A request body that could not be read was blamed on the peer](api-upload-failure-blames-peer.md)
+- [After a gateway's pause, the Java client called valid reads malformed](api-valid-read-gets-400.md)
+- [The client took an endless patience, and then threw on every send](client-endless-patience-throws.md)
+- [Two keys with accented letters became one](clients-accented-keys-collide.md)
+- [A busy common pool lifted the deadline of a body](clients-busy-common-pool-lifts-deadline.md)
+- [A busy common pool hid answers from the Java client](clients-busy-common-pool-loses-answers.md)
+- [`closeKey` said `REFUSED` for a close that took effect](clients-closekey-says-refused.md)
+- [`curl --http2` failed on long answers](clients-curl-upgrade-overflows.md)
+- [Behind a forward proxy the Java client never sent a call again](clients-forward-proxy-never-resends.md)
+- [The gRPC guard dropped work that a handler had detached](clients-grpc-fork-drops-work.md)
+- [The gRPC guard passed on a message that gRPC had closed](clients-grpc-held-message-is-closed.md)
+- [The gRPC guard replaced a handler's "do not retry"](clients-grpc-pushback-overwritten.md)
+- [The gRPC guard ran a queued call as another user](clients-grpc-queued-call-runs-as-another.md)
+- [A guarded channel's refusals overflowed the caller's stack](clients-grpc-refusal-overflows-stack.md)
+- [The gRPC guard refused calls whose handler had run](clients-grpc-refused-but-ran.md)
+- [Java 25 resent checkouts unseen behind HAProxy](clients-haproxy-hidden-resend.md)
+- [HAProxy with an HTTP/2 backend answers `Upgrade: h2c` with 502](clients-haproxy-passes-upgrade-on.md)
+- [The switch for hidden retries stopped the Java client from failing over](clients-hidden-retries-switch-breaks-failover.md)
+- [`GuardedHttpClient` outlived its deadline](clients-http-deadline-restarts.md)
+- [On Jetty some answers left without a hint](clients-jetty-hints-missing.md)
+- [nginx dropped an outer balancer's Spent-Seconds](clients-nginx-drops-spent-seconds.md)
+- [The nginx file did not say how to reach gateways with TLS](clients-nginx-no-tls.md)
+- [Some of nginx's own errors were still HTML](clients-nginx-own-html-errors.md)
+- [Behind nginx, a problem's `detail` was null](clients-nginx-problem-has-null-detail.md)
+- [nginx drew a dead machine again and again](clients-nginx-redraws-dead-machine.md)
+- [nginx ran out of rounds beside a living gateway](clients-nginx-redraws-distant-stopped-gateway.md)
+- [Behind nginx, paid checkouts were answered `refused`](clients-nginx-refused-but-paid.md)
+- [Behind nginx a resent checkout got its deadline afresh](clients-nginx-restarts-deadline.md)
+- [Graceful restarts behind nginx lose checkouts](clients-nginx-rolling-restart-loses.md)
+- [nginx gave up after three dead gateways](clients-nginx-three-tries.md)
+- [A caller's failing body handler made a healthy peer stalled](clients-own-handler-blamed-on-peer.md)
+- [A request's own timeout did not bound its body](clients-own-timeout-skips-body.md)
+- [A refusal in Spring's problem details was cached](clients-problem-details-refusal-cached.md)
+- [A cache kept a refusal](clients-refusal-cached.md)
+- [A refused gRPC call said that it was ready](clients-refused-grpc-call-is-ready.md)
+- [A stream that opened on a retry stayed a retry](clients-retry-mark-outlives-retry.md)
+- [An answered call counted as lost](clients-servlet-answered-call-counts-as-lost.md)
+- [The filter changed what plain servlets do](clients-servlet-async-context-differs.md)
+- [A 503 left without a hint after a forward, or with its length set last](clients-servlet-hints-missing.md)
+- [A refusal inside an include became 200 with a cut page](clients-servlet-include-refusal-is-200.md)
+- [A refusal from below became a bare 500](clients-servlet-refusal-becomes-500.md)
+- [A slow service had most of every burst refused](clients-slow-bursts-stalled-for-good.md)
+- [A slow token passed for a late connection](clients-slow-token-counts-as-outage.md)
+- [A refusal in a Spring converter became 400](clients-spring-converter-refusal-is-400.md)
+- [A refusal while Spring bound a form became a 400](clients-spring-form-refusal-is-400.md)
+- [Spring answered 200 for an order whose dependency had died](clients-spring-swallows-refusal.md)
+- [The Java client stays with a gateway that is cut off from the pricing tier](clients-stay-with-cut-off-gateway.md)
+- [A streamed body that broke off was no refusal](clients-streamed-body-cut-gives-500.md)
+- [Behind a TCP balancer the Java client never left a silent gateway](clients-stuck-behind-tcp-balancer.md)
+- [The Java client said `REFUSED` for a paid checkout when a TLS connection closed](clients-tls-close-says-refused.md)
+- [A failing token supplier hid a payment](clients-token-failure-hides-payment.md)
+- [Cold callers share a backend unequally](library-inferred-shares-unequal.md)
+
+## The harness and the tests
+
+- [The outside audit could not start its cluster](audit-cannot-found-its-cluster.md)
+- [The outside audit on the fixes](audit-of-the-fixes.md)
+- [The audit and the checker had been eased](checkers-made-strict.md)
+- [What became of the leads](leads.md)
+- [`NetworkFaultsTest` failed by chance](network-faults-test-fails-by-chance.md)
+- [The simulations missed planted bugs](simulations-miss-planted-bugs.md)
+- [Tests that had been eased](tests-made-strict.md)

@@ -1,0 +1,9 @@
+# A replica whose plan was taken back keeps running
+
+**Found by** an independent tester, trying to break [the wait for arriving nodes](ops-rotate-skips-arriving-host.md).
+
+**How it showed.** A new host launched a replica of a new group. The other hosts took the growth back, and `apply` exited 0. The replica still ran 30 s later. It holds no slot, and checkouts were served. The same `apply` on its own host ends it.
+
+**Cause.** From the code: `Reshaping` tells only the dropped nodes that had been in force, and no node in force has a link to a group that is only arriving.
+
+**Still open.** No fix was tried. [The script](../../harness/finds/ops-plan-taken-back-leaves-replicas/run) shows it.

@@ -1,11 +1,0 @@
-# After a boot, a restore brought a retired key back
-
-**Found by** an independent tester, trying to break a fix.
-
-**How it showed.** Root took a backup. After a boot another user retired the key, and a restore used it without asking.
-
-**Cause.** That fix named a note's author by the boot's id too, so each boot looked like a copy of the folder.
-
-**Fix.** It was undone, which leaves the rarer bug open. [The whole account](seats-twin-poisons-backups.md) has the rest.
-
-**Test.** [The script](../harness/finds/ops-boot-revives-key-of-roots-backup/run).

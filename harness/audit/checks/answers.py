@@ -39,6 +39,7 @@ _TOPICS = {
     "health": "trials: probes stay green through a stall",
     "protocols": "trials: HTTP/1.1 and HTTP/2 mean the same",
     "waiting": "trials: waiting ends in an answer or in nothing",
+    "sign_in": "trials: a provider's tokens, and CORS",
     "foreign-disks": "a foreign folder is refused, and left untouched",
     "apply": "a change ends in the shape that was asked for",
     "changed_books": "the books balance in and after a change",

@@ -11,23 +11,27 @@ from audit.cluster import Cluster
 from audit.load.http1 import Http1
 from audit.load.http2 import Http2
 from audit.record import Clock, write_lines
-from audit.trials import http1, http2, limits, nodes, protocols, waiting
+from audit.trials import http1, http2, limits, nodes, protocols, sign_in, waiting
 from audit.trials.shop import open_shop
 
 
 def run_trials(tree: Path, scratch: Path, out: Path) -> None:
     clock = Clock(time.monotonic())
     clock.say("trials")
-    cluster = Cluster(tree, scratch / "trials", Path(__file__).with_name("topology.yaml"))
+    provider = sign_in.Provider(scratch)
+    topology = scratch / "trials.yaml"
+    shape = Path(__file__).with_name("topology.yaml").read_text()
+    topology.write_text(shape + provider.topology_keys())
+    cluster = Cluster(tree, scratch / "trials", topology)
     try:
         cluster.up()
-        write_lines(out / "probes-of-trials.jsonl", asyncio.run(_trials(cluster, clock)))
+        write_lines(out / "probes-of-trials.jsonl", asyncio.run(_trials(cluster, clock, provider)))
     finally:
         cluster.kill(cluster.nodes)
         shutil.copytree(cluster.folder / "logs", out / "logs-of-trials")
 
 
-async def _trials(cluster: Cluster, clock: Clock) -> list[Probe]:
+async def _trials(cluster: Cluster, clock: Clock, provider: sign_in.Provider) -> list[Probe]:
     gateway = cluster.tier("gateway")[0]
     first, slow = (Caller(cluster, Http1(gateway, clock)) for _ in range(2))
     second = Caller(cluster, Http2(gateway, clock))
@@ -57,6 +61,11 @@ async def _trials(cluster: Cluster, clock: Clock) -> list[Probe]:
     first.topic = "protocols"
     await protocols.padded_keys(first, second)
     await protocols.same_answers(first, second)
+
+    first.topic = second.topic = "sign_in"
+    await sign_in.tokens(second, provider)
+    await sign_in.browsers(first)
+    await sign_in.browsers(second)
 
     first.topic = "waiting"
     await waiting.outlasts_a_stall(first, cluster)

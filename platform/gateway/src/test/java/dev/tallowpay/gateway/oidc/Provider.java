@@ -45,10 +45,12 @@ final class Provider implements AutoCloseable {
         server.createContext("/", exchange -> {
             try (exchange) {
                 fetches.incrementAndGet();
+                // Read first, so that a fetch which has passed the gate shows nothing that was published later.
+                byte[] published = body.getBytes(UTF_8);
                 gate.join();
                 exchange.getResponseHeaders().add("Location", "/moved");
                 exchange.sendResponseHeaders(exchange.getRequestURI().getPath().equals("/moved") ? 200 : status, 0);
-                exchange.getResponseBody().write(body.getBytes(UTF_8));
+                exchange.getResponseBody().write(published);
             }
         });
         server.start();

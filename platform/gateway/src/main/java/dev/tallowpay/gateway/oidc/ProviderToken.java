@@ -53,12 +53,12 @@ record ProviderToken(SignedJWT jwt, Issuer issuer, String subject, long expiresA
                 throw new Rejected("the token needs a numeric exp");
             }
             if (claims.getNotBeforeTime() != null
-                    && claims.getNotBeforeTime().getTime() > nowMillis + CLOCK_SKEW.toMillis()) {
+                    && claims.getNotBeforeTime().toInstant().toEpochMilli() > nowMillis + CLOCK_SKEW.toMillis()) {
                 throw new Rejected("the token is not valid yet");
             }
             String subject = Party.valueOf(issuer.role().name()).subject(AccountIds.of(issuer.accountNamespace(), sub));
             return new ProviderToken(
-                    jwt, issuer, subject, claims.getExpirationTime().getTime());
+                    jwt, issuer, subject, claims.getExpirationTime().toInstant().toEpochMilli());
         } catch (ParseException | RuntimeException malformed) {
             // The parser lets unchecked exceptions out, for JSON's null in place of a header among others.
             throw new Rejected("the token is not a well-formed, signed JWT");

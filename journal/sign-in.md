@@ -42,7 +42,10 @@ A plain queue before that thread would protect cached tokens and starve everybod
 Turns by address would do nothing behind a balancer. The price is that a flood over 1,024 connections still crowds out new tokens. A cache of bad tokens was left out: a flood can vary them for nothing.
 
 An unknown `kid` cannot simply get 401 when fetches are rationed, or a stranger who spends the ration would sign out everybody with the provider's new key.
-So 401 needs a fetch that began after the request came, or a key that is known to have been withdrawn. Otherwise the request waits for the next fetch, or gets 503.
+So 401 needs a fetch that began after the request came. Otherwise the request waits for the next fetch, or gets 503.
+
+At first a key that had left the set got 401 at once, to save those fetches. That was wrong: one answer from a stale cache of the provider's signed its users out for 30 s, since nothing asked again.
+The list of withdrawn keys is deleted. Their tokens now wait for a fetch like any unknown key's.
 
 The first draft saved the key set on the thread that fetches. A stalled disk would have stopped rotations, so saving has its own thread.
 

@@ -147,8 +147,7 @@ final class Checker {
                 return valid;
             }
         }
-        boolean keyIsKnown = token.namesKey()
-                && !(candidates.isEmpty() && token.candidates(fetch.withdrawn()).isEmpty());
+        boolean keyIsKnown = token.namesKey() && !candidates.isEmpty();
         // Only a set that is younger than the request can show that a key does not exist.
         boolean setIsFresh = !fetch.failed() && fetch.startedAt() - job.queuedAt() > 0;
         return keyIsKnown || setIsFresh ? NOT_SIGNED : awaitKeys(new Parked(job, keys, fetch));

@@ -7,7 +7,6 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** A provider's keys as last fetched. One thread {@linkplain #follow follows} the provider, and any may ask. */
 final class KeySet {
@@ -19,10 +18,9 @@ final class KeySet {
     static final int BURST = 3;
 
     private static final System.Logger LOG = System.getLogger(KeySet.class.getName());
-    private static final int WITHDRAWN_KEPT = 64;
 
     /** What is known after one fetch. A failed one leaves the keys as they were. */
-    record Fetch(long startedAt, boolean failed, List<SigningKey> keys, List<SigningKey> withdrawn) {}
+    record Fetch(long startedAt, boolean failed, List<SigningKey> keys) {}
 
     private final KeySource source;
     private final Clock clock;
@@ -37,7 +35,7 @@ final class KeySet {
         this.source = source;
         this.clock = clock;
         this.metrics = metrics;
-        this.last = new Fetch(clock.nanos() - 1, false, source.recall(), List.of());
+        this.last = new Fetch(clock.nanos() - 1, false, source.recall());
         this.allowedAt = clock.nanos() - (BURST - 1) * GAP.toNanos();
     }
 
@@ -90,7 +88,7 @@ final class KeySet {
             }
             source.save(json);
         } catch (IOException | ParseException e) {
-            last = new Fetch(startedAt, true, before.keys(), before.withdrawn());
+            last = new Fetch(startedAt, true, before.keys());
             metrics.fetched(source.url(), false);
             if (!before.failed()) {
                 LOG.log(Level.WARNING, "cannot fetch " + source.url() + "; the known keys stay in use: " + e);
@@ -104,15 +102,7 @@ final class KeySet {
                 .map(key ->
                         before.keys().stream().filter(key::isSameAs).findFirst().orElse(key))
                 .toList();
-        List<SigningKey> gone =
-                before.keys().stream().filter(key -> !keys.contains(key)).toList();
-        gone.forEach(SigningKey::withdraw);
-        return new Fetch(
-                startedAt,
-                false,
-                keys,
-                Stream.concat(gone.stream(), before.withdrawn().stream())
-                        .limit(WITHDRAWN_KEPT)
-                        .toList());
+        before.keys().stream().filter(key -> !keys.contains(key)).forEach(SigningKey::withdraw);
+        return new Fetch(startedAt, false, keys);
     }
 }

@@ -213,6 +213,19 @@ class SignInTest {
     }
 
     @Test
+    void aKeyThatOneFetchLackedWorksAsSoonAsItIsListedAgain() throws Exception {
+        start();
+        String token = provider.token(RSA, "ann");
+        assertThat(send(token).status()).isEqualTo(201);
+        provider.publish();
+        assertInvalid(provider.token(ec("unknown"), "ann"));
+
+        provider.publish(RSA);
+
+        assertThat(send(token).status()).isEqualTo(201);
+    }
+
+    @Test
     void aWithdrawalIsNoticedUnasked() throws Exception {
         start();
         String token = provider.token(RSA, "ann");

@@ -263,6 +263,7 @@
                 <exclude>**/admission/AmplificationTest</exclude>
                 <exclude>**/admission/ShoppersWaitTest</exclude>
                 <exclude>**/load/LoadGeneratorTest</exclude>
+                <exclude>**/replica/ComparisonTest</exclude>
                 <exclude>**/replica/MembershipTest</exclude>
                 <exclude>**/replica/ProbationTest</exclude>
                 <exclude>**/replica/RepairTest</exclude>

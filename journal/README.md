@@ -40,6 +40,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [Every endpoint](endpoints.md): small and large inputs, against 0.3.0.
 - [A gateway's threads](gateway-threads.md): how it takes more cores.
 - [A connection for each device](a-connection-each.md): what one costs, and how our client's handshakes fed an outage.
+- [Sign-in](sign-in.md): providers' tokens, the account of a `sub`, floods of bad tokens, and CORS.
 - [The TLS engine](tls-engine.md): BoringSSL in place of the JDK's.
 - [A full gateway](full-gateway.md): whose requests it reads, and why some started late.
 - [A saturated gateway](saturated-gateway.md): it stopped reading. *Superseded by the next entry.*

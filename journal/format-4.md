@@ -1,6 +1,7 @@
 # Format 4
 
-Nothing serves this format yet. Its messages are in `platform/store-api/src/main/protobuf/v4`.
+Nothing serves this format yet. Its messages are in `platform/store-api/src/main/protobuf/v4`, and its reference model is the package
+`dev.tallowpay.store.model` in the store's tests.
 
 ## The problem
 
@@ -103,3 +104,130 @@ carry its whole status with a version, and a reader takes the highest.
 
 An object's name has the cluster's identity and the SHA-256 of its content. So writing is idempotent, two leaders cannot disagree under one
 name, a wrong object is noticed, and a restored cluster has no name in common with its forebear.
+
+### What was already there
+
+The format in force and the digest are fields of a log entry, as in format 3, so format 4 has no command for them. My first draft had two.
+Streams, epochs, recollections and receipts stay as they are; only what a parcel carries is new. So do fingerprints and order ids.
+
+## The model
+
+`ModelGroup` answers format 4's requests from lists and maps. `ShopSimulationTest` runs six shoppers, three merchants and an operator against
+two to four groups. Any message may be lost, repeated or delayed without bound. Groups are wrong about where owners are, so notices overtake
+each other. Clocks differ and jump both ways, and the log's time jumps by days. At the end, and in three cuts by time, it requires that:
+
+- all balances add up, nobody was overdrawn, and nothing stays held;
+- units sold plus units left equal the stock;
+- each hold has exactly one end, which both parties see alike;
+- no key's decision changed, and no event came after a `complete_through` that was later than it.
+
+It passes 3,000 seeds (35 s); the tests run 150. These mistakes were planted:
+
+| Mistake | Harm found | In the tests |
+|---|---|---|
+| A reservation is released by a timer alone | Oversold | Yes |
+| A checkout does not carry its reservation's time | Oversold after a restore | Yes |
+| One round of `Progress` | An event before `complete_through` | Yes |
+| No fence is stored; an expiry returns no units; a void leaves its hold; a repeated parcel is taken again; a paid reservation is told by its id without its merchant | Each failed the simulation | Tried once, by editing the model |
+
+Writing the model showed three faults in the first draft:
+
+- A key that a cart edit has settled is forgotten after a day. A checkout that it turned away could then pay with a reservation that was
+  released. So a release raises the fence unless the key is settled for good.
+- Two merchants can give out the same id, so a key's record must say whose reservation paid.
+- A converted top-up's credit does not have its key's serial, so its replay would wait for ever. The decision now names what to wait for.
+
+The model leaves out moves, lost history, full outboxes, published changes and the checks of a request's size. A move must change no answer, so
+a store that moves is compared with a model that does not. After an accepted loss one order can be paid twice; its `captured` is then the sum.
+
+## Sizes
+
+`SectionsTest` writes both sides of 700 two-line checkouts as one section. Keys are UUIDs, and request ids are the gateway's. Shoppers' ids have
+up to 10 bytes, merchants' 6 and SKUs 8.
+
+| Bytes for a checkout, on a replica | History | With indexes |
+|---|--:|--:|
+| Twelve merchants in the slot | 198 | **224** |
+| No merchant twice | 214 | 240 |
+| With a reference of 20 bytes | 244 | 270 |
+| UUIDs for shoppers, merchants and SKUs | 398 | 423 |
+| Archived | 0 | **25.6** |
+
+The goals are 260 and 30. The indexes are 12 bytes for the key, 8 for the credit, and 5.6 for both parties' pages. The first two are by
+definition; the last is measured for a shopper with 20 entries and a merchant with 4,000, once their runs are merged. A shopper with a single
+entry takes about 17 (calculated). Runs' checksums and a stored filter (1.25 at 10 bits a key) come on top. Accounts are counted apart: they grow with people, not with checkouts.
+
+So the goal holds for short names, and is missed by shops whose names are all UUIDs. Making them `Text` would save about 18 bytes for each of the
+seven names; a checkout would still take about 300 (calculated). It was left out.
+
+A refund adds 12 bytes of key and 8 on each side for its order, and a capture the same. A declined key leaves 12.
+
+## The converter
+
+All of format 3's state machine moves, unchanged, into a module `platform/convert`, with the special cases of formats 1 and 2. A new build that finds
+old data runs its replica on that state machine, and takes no caller's request. The leader stamps format 4 once every member knows it. So the group
+itself decides what the old log's tail was, and each replica converts the state of the same entry. A backup is converted from its checkpoint.
+
+| Option | Why it lost |
+|---|---|
+| Serve in format 3 until all nodes are new | The old path would stay in the ledger, pricing and the store for good. |
+| Convert folders offline, each alone | Replicas stop at different entries, and cannot tell alone which of their last are committed. |
+| Back up, convert and restore | Needs the old release running, and a new identity. |
+
+The price is that a group does not serve while it converts. That time is not measured yet.
+
+A replica writes `state/converted/`, slot by slot, and notes each finished slot, so a start goes on from there. One rename makes it the state. The old
+state is deleted only after the replicas' digests of the new one have agreed.
+
+| From | To |
+|---|---|
+| An owner's feed 0, from heads, chunks and the journal, without void facts | Entries with the same sequences, in one segment. Orders have no lines. Each refund gets its order's status by adding up the feed, which replaces the ledger's searches. |
+| A payment's key | The `key` of its entry. That of a top-up without a reference is a `SettledKey`, so that its replay waits for nothing. |
+| Any other key | A `SettledKey`; one that expires stays a row. A padded key of format 1 is also stored bare, with its `spelling`, unless the bare one is settled. |
+| Totals 0 and 7; carts; shelves | `Account`; `Cart`; a `ProductRecord` of each merchant |
+| The outbox | Notices, with the same sequences and epochs. A top-up's reference becomes its serial. |
+| Holdings | A `SlotTable` with epoch = group. Frozen slots stay frozen; a copy under way is dropped, and begins again. |
+| The latest time of any entry | The group's time |
+
+## The plan
+
+Three people can work side by side. Each has packages of its own, and the old store serves until the last step.
+
+**First, together, in one commit:** these interfaces in `store/history`, with implementations in memory. `Sections` and `Names` move from the model into
+the store, and the model keeps its copies only as far as a test compares the two.
+
+```java
+interface History {            // sealed, of one group; any thread
+    void add(int slot, SectionRef ref, byte[] section);   // and indexes it
+    List<Fetch> fetchesFor(Request request);              // empty for nearly every new checkout
+    Recalled recall(Request request);                     // throws NotInMemory
+    List<Entry> entries(Party owner, long first, int count);  // throws NotInMemory
+}
+interface SectionSource { ByteString read(SectionRef ref, int offset, int bytes) throws IOException; }
+interface ObjectStore { void putOnce(ObjectRef ref, Path file); InputStream get(ObjectRef ref, long offset, long bytes); List<String> list(String prefix); }
+interface StateWriter { void putRow(byte[] key, byte[] value); void addSlot(int slot, Iterator<OwnerHistory> owners); void finish(GroupRecord record); }
+```
+
+| | The store | History and the archive | The converter and the callers |
+|---|---|---|---|
+| Owns | `store/commands`, `store/rows`, `store/moves`, `store/replica` | `store/history`, `platform/archive`, `cluster/cut` | `platform/convert`, `ledger`, `pricing`, `domain` |
+| 1 | Writes, stock, holds and queries on `Table`, with the open segment in memory. Checked against `ModelGroup` with the simulation's requests. | Sections in local files, the three indexes by slot, the filter. Checked against a list. | The old state machine moves. A reader gives its rows and each slot's `OwnerHistory`. |
+| 2 | `Seal`, `EntryStamp`, `Recalled`, ticks and the median clock. The same comparison, with a seal and a restart at random entries. | `ObjectStore` for a folder and S3. Upload, read back, `Archived`, drop. A fault at each step, and wrong or missing objects. | The mapping above, into a `StateWriter`. Killed at each slot, it must give the same bytes, on three replicas' folders. |
+| 3 | Moves with epochs, in `MoveSimulation`. `Detach` and `CloseGroup`. | Mending a section from a peer or the archive. Snapshots without archived sections. | Ledger and pricing send format 4, against `ModelGroup` in `tier-tests`. Sweeps for fences; `Progress`. |
+| 4 | A checkout parsed in place, to within 10% of format 3's CPU. | `LogChunk` and `Cut`; the witness. `backup` with archived history. | `StoredFormatTest`: the folders and backups of all four commits give the answers that they first gave. |
+
+The switch is one commit: `StoreRole` opens the new state machine or the converter, and `store.proto`'s transactions go. Steps 1 to 3 of the first and last columns and
+step 1 of the second must be done by then; the archive can follow without another format.
+
+The floor of token keys needs nothing else of this format: one number on each request, and one command. The control group needs it first, so it is built
+first, as a check before the state machine that either format can use.
+
+`Fetch`, `NotInMemory` and the lanes of [cold reads](cold-reads.md) stay. A fetch from the archive gets a lane of its own, and a write's `Recalled` is made when its fetches
+have ended. The followers' look-ahead is then needed only for rows.
+
+## Not settled
+
+- Whether accounts as rows cost more CPU than today's journal. Each seal writes those that changed once, but RocksDB then merges them. Measure it in step 1.
+- A hot product is one row, and each sale writes and deletes a reservation. 30,000 a second is not measured.
+- The leader's search of sealed history stands for all replicas, so the digest cannot notice a wrong one.
+- A fence row stays for good, at about 30 bytes for each shopper and merchant that lost an attempt.

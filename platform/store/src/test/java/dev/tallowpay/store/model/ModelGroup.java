@@ -1,0 +1,180 @@
+package dev.tallowpay.store.model;
+
+import static dev.tallowpay.store.model.Names.merchant;
+import static dev.tallowpay.store.model.Names.shopper;
+import static dev.tallowpay.store.model.Names.subject;
+
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Notice;
+import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.Query;
+import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.Units;
+import dev.tallowpay.store.api.v4.Whereabouts;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+
+/**
+ * What one store group of format 4 answers, in the plainest terms: all is in memory, and searched from end to end. A store
+ * is right if it answers alike. Requests are taken to be valid.
+ *
+ * <p>Sealing, archiving and moves change no answer, so they are not here. Neither are lost history, full outboxes, leases
+ * and the published changes, which are as in format 3.
+ */
+public final class ModelGroup {
+    private final int number;
+    private final long openingCredit;
+    private final ToIntFunction<Party> placement;
+    private final Map<String, OwnerState> owners = new TreeMap<>(Names.BY_UTF8);
+    private final Streams streams;
+    private final Stock stock = new Stock(this);
+    private final Holds holds = new Holds(this);
+    private final Writes writes = new Writes(this, stock, holds);
+    private long timeMs;
+    private int tokenKeyFloor;
+
+    /** The placement says where this group believes an owner to be. It must be right about the group's own. */
+    public ModelGroup(int number, long openingCredit, ToIntFunction<Party> placement) {
+        this.number = number;
+        this.openingCredit = openingCredit;
+        this.placement = placement;
+        streams = new Streams(number);
+    }
+
+    /**
+     * Runs a command or a query.
+     *
+     * @param clockMs the wall clock, which may say anything. A query ignores both times
+     * @param logTimeMs never goes back
+     */
+    public Answer answer(Request request, long clockMs, long logTimeMs) {
+        if (request.hasCommand()) {
+            timeMs = Math.max(timeMs, Math.max(clockMs, request.getAfterMs()));
+            owners.values().forEach(owner -> owner.keys.values().removeIf(key -> key.expiresAt() <= logTimeMs));
+        }
+        return dispatch(request, logTimeMs).toBuilder().setTimeMs(timeMs).build();
+    }
+
+    private Answer dispatch(Request request, long logTimeMs) {
+        if (request.getTokenKeyVersion() != 0 && request.getTokenKeyVersion() < tokenKeyFloor) {
+            return Answers.rejected(Rejection.Reason.RETIRED_TOKEN_KEY);
+        }
+        if (ownerOf(request).filter(owner -> !holds(owner)).isPresent()) {
+            return Answer.newBuilder()
+                    .setNotHere(Whereabouts.getDefaultInstance())
+                    .build();
+        }
+        return switch (request.getKindCase()) {
+            case COMMAND -> run(request.getCommand(), logTimeMs);
+            case QUERY -> Queries.answer(request.getQuery(), this);
+            case IF_SETTLED ->
+                writes.replay(request.getIfSettled()).orElse(Answers.rejected(Rejection.Reason.HISTORY_LOST));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("an empty request");
+        };
+    }
+
+    /** Empty for a request that concerns the group as a whole. */
+    static Optional<Party> ownerOf(Request request) {
+        Command command = request.getCommand();
+        return switch (command.getKindCase()) {
+            case WRITE -> Optional.of(command.getWrite().getOwner());
+            case RESERVE -> Optional.of(merchant(command.getReserve().getMerchant()));
+            case FENCE -> Optional.of(shopper(command.getFence().getShopper()));
+            default ->
+                request.hasIfSettled()
+                        ? Optional.of(request.getIfSettled().getOwner())
+                        : Optional.of(request.getQuery())
+                                .filter(Query::hasOwner)
+                                .map(Query::getOwner);
+        };
+    }
+
+    private Answer run(Command command, long logTimeMs) {
+        Answer.Builder answer = Answer.newBuilder();
+        switch (command.getKindCase()) {
+            case WRITE -> answer.mergeFrom(writes.decide(command.getWrite(), logTimeMs));
+            case RESERVE -> answer.mergeFrom(stock.reserve(command.getReserve()));
+            case FENCE -> stock.fence(command.getFence());
+            case DELIVER -> answer.setReceipts(streams.deliver(command.getDeliver(), this::arrive));
+            case ACKNOWLEDGE -> streams.acknowledge(command.getAcknowledge());
+            case TICK -> holds.expireDue();
+            case RETIRE_TOKEN_KEYS ->
+                tokenKeyFloor =
+                        Math.max(tokenKeyFloor, command.getRetireTokenKeys().getBelow());
+            case SEAL, ARCHIVED -> {}
+            case ACCEPT_LOSS, MOVE, DETACH, CLOSE_GROUP, KIND_NOT_SET ->
+                throw new IllegalArgumentException(command.getKindCase() + " is not modelled");
+        }
+        return answer.build();
+    }
+
+    private void arrive(Notice notice) {
+        if (!holds(notice.getTo())) {
+            streams.notePassedOn();
+        }
+        send(notice);
+    }
+
+    /** At once if its owner is here, and else through the outbox. */
+    void send(Notice notice) {
+        if (!holds(notice.getTo())) {
+            streams.add(placement.applyAsInt(notice.getTo()), notice);
+            return;
+        }
+        OwnerState owner = owner(notice.getTo());
+        if (notice.hasRelease()) {
+            stock.release(owner, notice.getRelease());
+        } else if (notice.hasEntry()) {
+            Entry entry = notice.getEntry();
+            owner.post(entry);
+            if (entry.getKind() == Entry.Kind.ORDER) {
+                List<Units> sold = stock.sell(owner, entry.getReservation());
+                if (entry.getHoldS() > 0) {
+                    holds.open(owner, entry, sold);
+                }
+            }
+        }
+    }
+
+    /** Posts one side of a movement, and sends the other. Held money leaves a shopper's balance or returns to it. */
+    void transfer(OwnerState from, Entry.Builder own) {
+        Entry entry = own.setTimeMs(timeMs).build();
+        from.post(entry);
+        long amount = -entry.getChange() - entry.getHeldChange();
+        Entry.Builder other = entry.toBuilder().clearKey().setCounterparty(from.party);
+        other.setChange(entry.getHoldS() > 0 ? 0 : amount).setHeldChange(entry.getHoldS() > 0 ? amount : 0);
+        send(Notice.newBuilder().setTo(entry.getCounterparty()).setEntry(other).build());
+    }
+
+    OwnerState owner(Party party) {
+        return owners.computeIfAbsent(subject(party), _ -> new OwnerState(party, openingCredit));
+    }
+
+    /** By their subjects. */
+    Collection<OwnerState> owners() {
+        return owners.values();
+    }
+
+    long timeMs() {
+        return timeMs;
+    }
+
+    Stock stock() {
+        return stock;
+    }
+
+    Streams streams() {
+        return streams;
+    }
+
+    private boolean holds(Party party) {
+        return placement.applyAsInt(party) == number;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tallowpay.store.model;
+
+import static dev.tallowpay.store.model.Names.shopper;
+import static dev.tallowpay.store.model.Names.spell;
+import static dev.tallowpay.store.model.Names.subject;
+import static dev.tallowpay.store.model.Names.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.v4.Checkout;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OwnerBlocks;
+import dev.tallowpay.store.api.v4.OwnerHistory;
+import dev.tallowpay.store.api.v4.Text;
+import dev.tallowpay.store.api.v4.Write;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+/** What history takes on disk. The sizes that it prints are those of journal/format-4.md. */
+class SectionsTest {
+    private static final long BASE_MS = 1_800_000_000_000L;
+
+    /** One slot of the 410 in a group, for the 36 s in which the group fills a segment of 64 MiB at the peak. */
+    private static final int CHECKOUTS = 700;
+
+    private static final int SEGMENT_MS = 36_000;
+    private static final int KEY_INDEX_BYTES = 12;
+    private static final int CREDIT_INDEX_BYTES = 8;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void aSectionDependsOnlyOnItsContentsAndGivesThemBack() throws IOException {
+        List<OwnerHistory> owners = histories(1, SectionsTest::shortNames, "");
+        Sections.Section section = Sections.write(7, 100, BASE_MS, owners);
+
+        assertThat(Sections.write(7, 100, BASE_MS, owners.reversed())).isEqualTo(section);
+        assertThat(byAddress(Sections.read(section)))
+                .isEqualTo(byAddress(owners))
+                .hasSize(2 * CHECKOUTS);
+    }
+
+    @Test
+    void aChangedByteIsNoticed() {
+        Sections.Section section = Sections.write(7, 100, BASE_MS, histories(1, SectionsTest::shortNames, ""));
+        byte[] bytes = section.bytes().toByteArray();
+        bytes[bytes.length / 2] ^= 1;
+
+        assertThatThrownBy(
+                        () -> Sections.read(new Sections.Section(ByteString.copyFrom(bytes), section.directoryBytes())))
+                .hasMessageContaining("checksum");
+    }
+
+    @Test
+    void aPlainCheckoutTakesAtMost260BytesOfWhich30StayOnceItIsArchived() {
+        double local = KEY_INDEX_BYTES + CREDIT_INDEX_BYTES + pageIndexBytes(20) + pageIndexBytes(4_000);
+        double plain = historyBytes(12, SectionsTest::shortNames, "");
+        System.out.printf(
+                Locale.ROOT,
+                "Bytes for a checkout: indexes %.1f; history %.1f, with every merchant once %.1f, with a reference of"
+                        + " 20 bytes %.1f, with UUIDs for names %.1f%n",
+                local,
+                plain,
+                historyBytes(CHECKOUTS * 100, SectionsTest::shortNames, ""),
+                historyBytes(12, SectionsTest::shortNames, "r".repeat(20)),
+                historyBytes(12, (_, number) -> new UUID(number, number).toString(), ""));
+
+        assertThat(local).isLessThanOrEqualTo(30);
+        assertThat(plain + local).isLessThanOrEqualTo(260);
+    }
+
+    @Test
+    void everyTextIsSpelledAsItCame() {
+        String uuid = "0f8fad5b-d9cb-469f-a165-70867728950e";
+        for (String spelling :
+                List.of("", " k ", uuid, uuid.toUpperCase(Locale.ROOT), "2y6rIn07bGSCTAMW", "2y6rIn07bGSCTAMWx")) {
+            assertThat(spell(text(spelling))).isEqualTo(spelling);
+        }
+        assertThat(text(uuid).getSerializedSize()).isEqualTo(18);
+    }
+
+    private static String shortNames(String prefix, Integer number) {
+        return prefix + number;
+    }
+
+    private double historyBytes(int merchants, BiFunction<String, Integer, String> names, String reference) {
+        return (double) Sections.write(7, 100, BASE_MS, histories(merchants, names, reference))
+                        .bytes()
+                        .size()
+                / CHECKOUTS;
+    }
+
+    /** For each entry of an owner with so many, each in a block of its own among a slot's 14,000, as with 4 billion keys. */
+    private double pageIndexBytes(int blocks) {
+        OwnerBlocks.Builder index = OwnerBlocks.newBuilder().setOwnerHash(-1).setFirstSequence(1);
+        for (int i = 0; i < blocks; i++) {
+            index.addSteps(1 + random.nextInt(2 * 14_000 / blocks)).addSteps(1);
+        }
+        return (double) index.build().getSerializedSize() / blocks;
+    }
+
+    /** Both sides of two-line checkouts, as the model makes them, with the keys and request ids of our client. */
+    private List<OwnerHistory> histories(int merchants, BiFunction<String, Integer, String> names, String reference) {
+        ModelGroup group = new ModelGroup(0, 100_000_000, _ -> 0);
+        for (int i = 0; i < CHECKOUTS; i++) {
+            Checkout.Builder checkout = Checkout.newBuilder()
+                    .setMerchant(names.apply("m", 10_000 + random.nextInt(merchants)))
+                    .setReference(reference);
+            for (int line = 0; line < 2; line++) {
+                checkout.addLines(Requests.line(
+                        names.apply("sku-", random.nextInt(10_000)),
+                        1 + random.nextInt(3),
+                        random.nextInt(100, 10_000)));
+            }
+            Write.Builder write = Write.newBuilder()
+                    .setOwner(shopper(names.apply("s", random.nextInt(200_000_000))))
+                    .setCheckout(checkout)
+                    .setKey(Key.newBuilder()
+                            .setText(Text.newBuilder().setUuid(bytes(16)))
+                            .setFingerprint(bytes(16))
+                            .setRequestId(Text.newBuilder().setBase64Url(bytes(12))));
+            group.answer(Requests.command(write).build(), BASE_MS + (long) i * SEGMENT_MS / CHECKOUTS, 0);
+        }
+        return group.owners().stream()
+                .map(owner -> OwnerHistory.newBuilder()
+                        .setOwner(owner.party)
+                        .setFirstSequence(owner.party.hasShopper() ? 20 : 80_000)
+                        .addAllEntries(owner.entries)
+                        .build())
+                .toList();
+    }
+
+    private ByteString bytes(int count) {
+        byte[] bytes = new byte[count];
+        random.nextBytes(bytes);
+        return ByteString.copyFrom(bytes);
+    }
+
+    private static Map<String, Entry> byAddress(List<OwnerHistory> owners) {
+        Map<String, Entry> entries = new HashMap<>();
+        for (OwnerHistory history : owners) {
+            for (int i = 0; i < history.getEntriesCount(); i++) {
+                entries.put(
+                        subject(history.getOwner()) + "/" + (history.getFirstSequence() + i), history.getEntries(i));
+            }
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tallowpay.store.model;
+
+import static dev.tallowpay.store.model.Names.merchant;
+import static dev.tallowpay.store.model.Names.operator;
+import static dev.tallowpay.store.model.Names.serial;
+import static dev.tallowpay.store.model.Names.shopper;
+
+import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Applied;
+import dev.tallowpay.store.api.v4.Checkout;
+import dev.tallowpay.store.api.v4.Decision;
+import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OrderId;
+import dev.tallowpay.store.api.v4.OrderStatus;
+import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.Payout;
+import dev.tallowpay.store.api.v4.Refund;
+import dev.tallowpay.store.api.v4.Rejection;
+import dev.tallowpay.store.api.v4.TopUp;
+import dev.tallowpay.store.api.v4.Write;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Decides each key once, and makes the payments. */
+record Writes(ModelGroup group, Stock stock, Holds holds) {
+    static final long KEY_RETENTION_MS = Duration.ofHours(24).toMillis();
+    static final long OPERATOR_FLOOR = -1_000_000_000_000_000L;
+
+    Answer decide(Write write, long logTimeMs) {
+        OwnerState owner = group.owner(write.getOwner());
+        Answer answer = replay(write).orElseGet(() -> settle(owner, write, firstTime(owner, write), logTimeMs));
+        Checkout checkout = write.getCheckout();
+        if (checkout.getReservation() != 0) {
+            stock.releaseUnlessPaid(owner, write.getKey().getText(), checkout.getMerchant(), checkout.getReservation());
+        }
+        return answer;
+    }
+
+    /** Empty if the key is open. */
+    Optional<Answer> replay(Write write) {
+        OwnerState owner = group.owner(write.getOwner());
+        return Optional.ofNullable(owner.keys.get(write.getKey().getText())).map(settled -> {
+            boolean same = settled.key().getFingerprint().equals(write.getKey().getFingerprint());
+            boolean closed = settled.decision().getDeclined().getReason() == Decline.Reason.KEY_CLOSED;
+            return same || closed || write.hasCloseKey()
+                    ? Answers.decided(settled.decision().toBuilder().setReplayed(true))
+                    : Answers.rejected(Rejection.Reason.KEY_REUSED);
+        });
+    }
+
+    private static Answer settle(OwnerState owner, Write write, Answer answer, long logTimeMs) {
+        if (!answer.hasDecision()) {
+            return answer;
+        }
+        Key key = write.getKey();
+        Decision.Builder decision = answer.getDecision().toBuilder().setRequestId(key.getRequestId());
+        boolean edit = switch (write.getKindCase()) {
+            case PUT_PRODUCT, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> true;
+            default -> false;
+        };
+        long expiresAt = edit && decision.hasApplied() ? logTimeMs + KEY_RETENTION_MS : OwnerState.Settled.NEVER;
+        owner.keys.put(key.getText(), new OwnerState.Settled(key, decision.build(), expiresAt));
+        return Answers.decided(decision);
+    }
+
+    private Answer firstTime(OwnerState owner, Write write) {
+        Entry.Builder entry = Entry.newBuilder()
+                .setKey(write.getKey())
+                .setSerial(serial(write.getKey().getText()));
+        return switch (write.getKindCase()) {
+            case CHECKOUT -> checkout(owner, write.getCheckout(), entry);
+            case TOP_UP -> topUp(owner, write.getTopUp(), entry);
+            case PAYOUT -> payout(owner, write.getPayout(), entry);
+            case REFUND -> refund(owner, write.getRefund(), entry);
+            case CAPTURE -> holds.capture(owner, write.getCapture(), entry);
+            case VOID_HOLD -> holds.voidHold(owner, write.getVoidHold(), entry);
+            case BOOK_LOSS -> {
+                owner.post(entry.setKind(Entry.Kind.LOSS)
+                        .setTimeMs(group.timeMs())
+                        .setChange(write.getBookLoss())
+                        .build());
+                yield Answers.APPLIED;
+            }
+            case CHANGE_STOCK -> stock.change(owner, write.getChangeStock());
+            case PUT_PRODUCT -> stock.put(owner, write.getPutProduct());
+            case REMOVE_PRODUCT -> stock.remove(owner, write.getRemoveProduct());
+            case ADD_TO_CART -> Carts.add(owner, write.getAddToCart());
+            case SET_CART_LINE -> Carts.set(owner, write.getSetCartLine());
+            case REMOVE_FROM_CART -> Carts.remove(owner, write.getRemoveFromCart());
+            case CLOSE_KEY -> Answers.declined(Decline.Reason.KEY_CLOSED);
+            case DECLINE -> Answers.declined(write.getDecline());
+            case REJECT -> Answers.rejected(write.getReject());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("an empty write");
+        };
+    }
+
+    private Answer checkout(OwnerState shopper, Checkout checkout, Entry.Builder entry) {
+        long reservation = checkout.getReservation();
+        if (reservation != 0 && reservation <= shopper.fences.getOrDefault(checkout.getMerchant(), 0L)) {
+            return Answers.rejected(Rejection.Reason.RESERVATION_FENCED);
+        }
+        long total = checkout.getLinesList().stream()
+                .mapToLong(line -> line.getPrice() * line.getQuantity())
+                .sum();
+        entry.setKind(Entry.Kind.ORDER)
+                .addAllLines(checkout.getLinesList())
+                .setReference(checkout.getReference())
+                .setHoldS(checkout.getHoldS())
+                .setReservation(reservation);
+        Answer answer = pay(shopper, merchant(checkout.getMerchant()), total, entry);
+        if (checkout.getClearCart() && answer.getDecision().hasApplied()) {
+            shopper.cart.clear();
+        }
+        return answer;
+    }
+
+    private Answer topUp(OwnerState operator, TopUp topUp, Entry.Builder entry) {
+        entry.setKind(Entry.Kind.TOP_UP).setReference(topUp.getReference());
+        Answer answer = pay(operator, shopper(topUp.getShopper()), topUp.getAmount(), entry);
+        return answer.getDecision().hasApplied()
+                ? Answers.applied(Applied.newBuilder().setCredit(entry.getSerial()))
+                : answer;
+    }
+
+    private Answer payout(OwnerState payer, Payout payout, Entry.Builder entry) {
+        entry.setKind(Entry.Kind.PAYOUT).setReference(payout.getReference());
+        return pay(payer, operator(payout.getOperator()), payout.getAmount(), entry);
+    }
+
+    private Answer refund(OwnerState merchant, Refund refund, Entry.Builder entry) {
+        OrderId order = refund.getOrder();
+        if (merchant.sale(order).isEmpty()) {
+            return Answers.rejected(Rejection.Reason.ORDER_NOT_SETTLED);
+        }
+        OrderStatus status = merchant.status(order);
+        if (refund.getAmount() > status.getCaptured() - status.getRefunded()) {
+            return Answers.declined(Decline.Reason.REFUND_EXCEEDS_PAYMENT);
+        }
+        entry.setKind(Entry.Kind.REFUND)
+                .setSerial(order.getSerial())
+                .setReference(refund.getReference())
+                .setStatus(status.toBuilder()
+                        .setVersion(status.getVersion() + 1)
+                        .setRefunded(status.getRefunded() + refund.getAmount()));
+        return pay(merchant, shopper(order.getShopper()), refund.getAmount(), entry);
+    }
+
+    private Answer pay(OwnerState payer, Party payee, long amount, Entry.Builder entry) {
+        boolean issues = payer.party.hasOperator();
+        if (!payer.canPay(amount, issues ? OPERATOR_FLOOR : 0)) {
+            return Answers.declined(issues ? Decline.Reason.ISSUE_LIMIT_REACHED : Decline.Reason.INSUFFICIENT_FUNDS);
+        }
+        group.transfer(payer, entry.setCounterparty(payee).setChange(-amount));
+        return Answers.APPLIED;
+    }
+}

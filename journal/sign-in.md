@@ -47,6 +47,10 @@ So 401 needs a fetch that began after the request came. Otherwise the request wa
 At first a key that had left the set got 401 at once, to save those fetches. That was wrong: one answer from a stale cache of the provider's signed its users out for 30 s, since nothing asked again.
 The list of withdrawn keys is deleted. Their tokens now wait for a fetch like any unknown key's.
 
+Requests that had waited for a fetch at first reached the edge as fresh, all at once. With a new key and a fetch of 4 s, 305 to 309 checkouts were lost at 120 a second, and with 30% of 1,000 a second on the new key
+the ledger got 1,538 in one second. They now keep their time of arrival, so the edge paces them as it does after its own pause. In one run of each, none was lost, and the ledger's busiest seconds had 131 and 1,111.
+A mere turn at the checker still counts as no wait: a caller could queue behind its own flood, and so slow its shard's path for all.
+
 The first draft saved the key set on the thread that fetches. A stalled disk would have stopped rotations, so saving has its own thread.
 
 ## Measurements

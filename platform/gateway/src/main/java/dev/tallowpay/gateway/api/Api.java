@@ -6,6 +6,7 @@ import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Delayed;
 import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
 import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
 import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
@@ -278,8 +279,11 @@ public final class Api implements RequestHandler {
 
         @Override
         public void accept(Check token) {
-            // The edge must not take this wait for a loop that has fallen behind.
-            request.notReadyBefore(clock.nanos());
+            // A turn at the checker is no pause of this gateway. A fetch is like one, and the edge paces what it lets
+            // go.
+            if (!(token instanceof Delayed)) {
+                request.notReadyBefore(clock.nanos());
+            }
             try {
                 proceed(token);
             } catch (BadRequest bad) {
@@ -290,6 +294,7 @@ public final class Api implements RequestHandler {
         void proceed(Check token) throws BadRequest {
             switch (token) {
                 case Valid valid -> submit(attempts.open(request, target, valid.subject(), deadline, number), exchange);
+                case Delayed delayed -> proceed(delayed.valid());
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
                 case Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
                 case Undecided undecided ->

@@ -27,6 +27,9 @@ public final class TokenVerifier {
     /** The token is good, and speaks for this subject. */
     public record Valid(String subject) implements Check {}
 
+    /** The same, found only after a wait for its provider's keys. All who waited hear so together. */
+    public record Delayed(Valid valid) implements Check {}
+
     /** The token was good once. */
     public record Expired() implements Check {}
 

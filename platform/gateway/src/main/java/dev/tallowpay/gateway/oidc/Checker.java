@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Delayed;
 import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
 import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
 import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
@@ -82,7 +83,7 @@ final class Checker {
         while (true) {
             Job job = queue.poll(parked.isEmpty() ? IDLE_NANOS : SWEEP_NANOS);
             if (job != null) {
-                work(job);
+                work(job, false);
             }
             if (job == null || clock.nanos() - sweptAt >= SWEEP_NANOS) {
                 sweep();
@@ -98,17 +99,17 @@ final class Checker {
         parked = new ArrayList<>();
         for (Parked each : before) {
             if (each.keys().last() != each.seen() || each.job().deadline().expiredAt(now)) {
-                work(each.job());
+                work(each.job(), true);
             } else {
                 parked.add(each);
             }
         }
     }
 
-    private void work(Job job) {
+    private void work(Job job, boolean wasParked) {
         Check check = check(job);
         if (check != null) {
-            finish(job, check);
+            finish(job, wasParked && check instanceof Valid valid ? new Delayed(valid) : check);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tallowpay.gateway.oidc;
 
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
+import dev.tallowpay.gateway.auth.TokenVerifier.Delayed;
 import dev.tallowpay.gateway.auth.TokenVerifier.Expired;
 import dev.tallowpay.gateway.auth.TokenVerifier.Invalid;
 import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
@@ -30,7 +31,7 @@ final class SignInMetrics {
     void checked(Check check) {
         checks.labelValues(
                         switch (check) {
-                            case Valid _ -> "valid";
+                            case Valid _, Delayed _ -> "valid";
                             case Expired _, Invalid _ -> "invalid";
                             case Undecided _ -> "refused";
                         })

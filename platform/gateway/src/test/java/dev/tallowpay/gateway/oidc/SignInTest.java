@@ -24,6 +24,7 @@ import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.gateway.auth.Issuer.Role;
 import dev.tallowpay.gateway.kit.Answer;
 import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
@@ -55,6 +56,7 @@ class SignInTest {
     private static final ECKey EC = ec("ec");
 
     private final List<String> submitted = new CopyOnWriteArrayList<>();
+    private final AtomicLong lastArrivedAt = new AtomicLong();
     private final AtomicLong skippedNanos = new AtomicLong();
     private final AtomicLong skippedWallSeconds = new AtomicLong();
 
@@ -298,6 +300,23 @@ class SignInTest {
     }
 
     @Test
+    void theEdgeSeesHowLongARequestWaitedForKeys() throws Exception {
+        provider.gate = new CompletableFuture<>();
+        Call call = checkout(provider.token(EC, "ann"));
+        start();
+        try (Http2Wire wire = new Http2Wire(requireNonNull(gateway).socket(), true)) {
+            wire.send(call);
+            // Tokens are checked in order, so the first is waiting once this one is rejected.
+            assertThat(wire.call(checkout("x")).status()).isEqualTo(401);
+            long releasedAt = requireNonNull(gateway).loop().nanos();
+            provider.gate.complete(null);
+
+            assertThat(wire.read().status()).isEqualTo(201);
+            assertThat(lastArrivedAt.get()).isLessThan(releasedAt);
+        }
+    }
+
+    @Test
     void unknownKeysCauseFewFetches() throws Exception {
         long began = System.nanoTime();
         start();
@@ -326,6 +345,7 @@ class SignInTest {
     private void start(Issuer... issuers) {
         gateway = new TestGateway(
                 (attempt, done) -> {
+                    lastArrivedAt.set(attempt.head().arrivedAt());
                     submitted.add(attempt.request().getCaller());
                     done.accept(TestGateway.receipt(attempt));
                 },

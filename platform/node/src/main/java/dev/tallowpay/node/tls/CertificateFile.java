@@ -1,11 +1,10 @@
 package dev.tallowpay.node.tls;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
@@ -13,33 +12,36 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.openssl.PEMKeyPair;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import java.util.Comparator;
+import java.util.List;
 
-/** The first certificate of a file in PEM. TLS libraries find what is wrong with one only in each handshake, and tell the peer. */
-public record CertificateFile(Path path, X509Certificate certificate) {
+/** A chain of certificates in PEM. TLS libraries find what is wrong with one only in each handshake, and tell the peer. */
+public record CertificateFile(Path path, List<X509Certificate> chain) {
     public static CertificateFile read(Path path) throws IOException {
-        X509CertificateHolder first = firstIn(path, X509CertificateHolder.class, "certificate");
-        try {
-            return new CertificateFile(path, new JcaX509CertificateConverter().getCertificate(first));
-        } catch (CertificateException e) {
-            throw new IOException("cannot read the certificate in " + path, e);
-        }
+        return new CertificateFile(path, Pem.chain(path));
     }
 
+    /** The holder's own. */
+    public X509Certificate certificate() {
+        return chain.getFirst();
+    }
+
+    /** Of whichever in the chain runs out first. */
     public Instant expiry() {
-        return certificate.getNotAfter().toInstant();
+        return chain.stream()
+                .map(each -> each.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
+    /** Only the holder's own counts, since a client may find another path than the rest of the chain. */
     public void requireValidAt(Instant now) throws IOException {
-        Instant start = certificate.getNotBefore().toInstant();
-        if (now.isAfter(expiry())) {
-            throw new IOException("the certificate %s expired at %s; replace it".formatted(path, expiry()));
+        Instant start = certificate().getNotBefore().toInstant();
+        Instant end = certificate().getNotAfter().toInstant();
+        if (now.isAfter(end)) {
+            throw new IOException("the certificate %s expired at %s; replace it".formatted(path, end));
         }
         if (now.isBefore(start)) {
             throw new IOException("the certificate %s is valid only from %s, and this machine's clock says %s"
@@ -48,17 +50,19 @@ public record CertificateFile(Path path, X509Certificate certificate) {
     }
 
     public void requireKey(Path keyFile) throws IOException {
-        PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(firstIn(keyFile, PrivateKeyInfo.class, "private key"));
-        if (!arePair(certificate.getPublicKey(), key)) {
+        if (!arePair(certificate().getPublicKey(), Pem.key(keyFile))) {
             throw new IOException("%s is not the key of the certificate %s".formatted(keyFile, path));
         }
     }
 
-    private static boolean arePair(PublicKey certified, PrivateKey key) {
-        if (certified instanceof RSAKey one && key instanceof RSAKey other) {
+    private static boolean arePair(PublicKey certified, PrivateKey read) {
+        if (certified instanceof RSAKey one && read instanceof RSAKey other) {
             return one.getModulus().equals(other.getModulus());
         }
         try {
+            // The JDK does not sign with another provider's key object.
+            PrivateKey key = KeyFactory.getInstance(certified.getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(read.getEncoded()));
             Signature signature = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
             signature.initSign(key);
             byte[] signed = signature.sign();
@@ -69,16 +73,24 @@ public record CertificateFile(Path path, X509Certificate certificate) {
         }
     }
 
-    /** One file may hold both the chain and the key. */
-    private static <T> T firstIn(Path file, Class<T> kind, String name) throws IOException {
-        try (var parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
-            for (Object item = parser.readObject(); item != null; item = parser.readObject()) {
-                Object bare = item instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : item;
-                if (kind.isInstance(bare)) {
-                    return kind.cast(bare);
-                }
+    /** Reads files exactly as the TLS contexts will. Netty offers its reader only to subclasses. */
+    private abstract static class Pem extends SslContext {
+        static List<X509Certificate> chain(Path file) throws IOException {
+            try {
+                return List.of(toX509Certificates(file.toFile()));
+            } catch (CertificateException e) {
+                throw new IOException(
+                        "cannot read a certificate in PEM from %s: %s".formatted(file, e.getMessage()), e);
             }
         }
-        throw new IOException("%s holds no %s in PEM".formatted(file, name));
+
+        static PrivateKey key(Path file) throws IOException {
+            try {
+                return toPrivateKey(file.toFile(), null);
+            } catch (GeneralSecurityException e) {
+                throw new IOException(
+                        "cannot read a private key in PEM from %s: %s".formatted(file, e.getMessage()), e);
+            }
+        }
     }
 }

@@ -15,13 +15,16 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateWatchTest {
     private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
@@ -79,6 +82,37 @@ class CertificateWatchTest {
                 .filteredOn(point -> "gateway".equals(point.getLabels().get("certificate")))
                 .extracting(point -> Instant.ofEpochSecond((long) point.getValue()))
                 .containsExactly(day(90));
+    }
+
+    @Test
+    void theRestOfAChainIsReportedButStopsNoStart() throws Exception {
+        KeyFiles own = issue("own", Algorithm.ecp256, 90);
+        String intermediate =
+                Files.readString(issue("intermediate", Algorithm.ecp256, 10).certificate());
+        Files.writeString(own.certificate(), intermediate, StandardOpenOption.APPEND);
+
+        now = day(11);
+        assertThat(watch(Tier.GATEWAY, issue("link", Algorithm.ecp256, 100), own)
+                        .facts())
+                .isEqualTo(Map.of("gateway_certificate_EXPIRED", day(10).toString()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\ufeff",
+                "Bag Attributes\r\n",
+                "-----BEGIN DH PARAMETERS-----\nMAYCARcCAQI=\n-----END DH PARAMETERS-----\n"
+            })
+    void whatTheTlsLibraryPassesOverInAFileDoesNotMatter(String before) throws Exception {
+        KeyFiles own = issue("own", Algorithm.rsa2048, 90);
+        for (Path file : List.of(own.certificate(), own.key())) {
+            Files.writeString(file, before + Files.readString(file));
+        }
+
+        assertThat(watch(Tier.GATEWAY, issue("link", Algorithm.ecp256, 100), own)
+                        .facts())
+                .isEmpty();
     }
 
     private CertificateWatch watch(Tier tier, KeyFiles link, KeyFiles gateway) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tallowpay.raft.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import dev.tallowpay.raft.wire.Chunk;
@@ -139,7 +140,7 @@ class SnapshotTransferTest {
                             checkpoints.incrementAndGet();
                             return writeFiles(target);
                         },
-                        _ -> {},
+                        file -> assertThatNoException().isThrownBy(() -> check.verify(file)),
                         chunk -> link.apply(sent.getAndIncrement(), chunk).forEach(receiver.join()::onChunk));
                 SnapshotFetcher fetcher = new SnapshotFetcher(
                         folder.resolve("in"),

@@ -119,7 +119,8 @@ class AbortedDrillTest extends DrillFixture {
         assertThat(report().path("void_causes")).isEmpty();
         assertThat(report().path("connections").asLong()).isGreaterThan(1_024);
         assertThat(report().at("/promises/durable_once").asText()).isEqualTo("held");
-        assertThat(report().at("/promises/amplification").asText()).isNotEqualTo("not_run");
+        assertThat(report().at("/promises/amplification").asText()).isIn("held", "broken");
+        assertThat(report().at("/promises/recovery").asText()).isIn("held", "broken");
     }
 
     private void assertUnproven(String cause) throws IOException {

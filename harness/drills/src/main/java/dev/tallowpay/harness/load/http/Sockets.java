@@ -25,9 +25,16 @@ final class Sockets {
     private final AtomicReference<@Nullable String> shortage = new AtomicReference<>();
 
     Sockets() {
-        var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-        limit = system.getMaxFileDescriptorCount();
-        free = limit - system.getOpenFileDescriptorCount();
+        this(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class));
+    }
+
+    private Sockets(UnixOperatingSystemMXBean system) {
+        this(system.getMaxFileDescriptorCount(), system.getOpenFileDescriptorCount());
+    }
+
+    Sockets(long limit, long inUse) {
+        this.limit = limit;
+        free = limit - inUse;
     }
 
     /** Shared connections may go deeper into the reserve, because the final read needs them. */

@@ -1,5 +1,6 @@
 package dev.tallowpay.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.cluster.AdminClient;
@@ -95,7 +96,7 @@ class DamagedFolderTest {
 
             // Either may lead by the time that the follower is up, and a sound log would need no snapshot.
             for (int source : List.of(leader, (leader + 2) % 3)) {
-                flipABit(largest(stores.folder(source).resolve("log"), ".log"));
+                rotEntry(largest(stores.folder(source).resolve("log"), ".log"), "cold" + WRITES / 3);
             }
             stores.start(follower);
 
@@ -216,9 +217,19 @@ class DamagedFolderTest {
         }
     }
 
+    /** A bit between two entries would not do: the leader checks and sends only the entries. */
+    private static void rotEntry(Path segment, String key) throws IOException {
+        int at = Files.readString(segment, ISO_8859_1).indexOf(key);
+        assertThat(at).as("where the log has " + key).isPositive();
+        flipABit(segment, at);
+    }
+
     private static void flipABit(Path path) throws IOException {
+        flipABit(path, Files.size(path) / 3);
+    }
+
+    private static void flipABit(Path path, long at) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            long at = file.length() / 3;
             file.seek(at);
             int old = file.read();
             file.seek(at);

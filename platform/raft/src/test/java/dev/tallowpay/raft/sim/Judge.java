@@ -41,8 +41,11 @@ final class Judge {
     private final Set<Integer> declaredLost = new HashSet<>();
 
     private final Map<Integer, Long> lastTermFollowed = new HashMap<>();
+    private final Map<GivenVote, Set<Integer>> lostDisksSince = new HashMap<>();
     private final boolean seated;
     private final boolean severalDisksMayBeLost;
+
+    private record GivenVote(int voter, long term) {}
 
     /** The last terms in which a replica has answered a leader, and has voted. */
     record Promises(long followed, long voted) {}
@@ -88,11 +91,14 @@ final class Judge {
      * If a voter and its candidate both lose their disks, nobody remembers the vote. But nobody can count it either, unless
      * the candidate has already won.
      */
-    void lostItsDisk(int candidate) {
+    void lostItsDisk(int replica) {
         if (severalDisksMayBeLost) {
-            votes.values()
-                    .forEach(given -> given.entrySet()
-                            .removeIf(vote -> vote.getValue() == candidate && !leaders.containsKey(vote.getKey())));
+            votes.forEach((voter, given) -> given.entrySet().removeIf(vote -> {
+                Set<Integer> forgetful =
+                        lostDisksSince.computeIfAbsent(new GivenVote(voter, vote.getKey()), _ -> new HashSet<>());
+                forgetful.add(replica);
+                return forgetful.containsAll(List.of(voter, vote.getValue())) && !leaders.containsKey(vote.getKey());
+            }));
         }
     }
 

@@ -97,11 +97,19 @@ class MembershipSimulationTest {
                         "values.length - majorityOf(values.length)",
                         "values.length / 2"),
                 new Mutant(
+                        "a pair commits on the follower's disk alone",
+                        "Leader",
+                        "onQuorum(log.durable(),",
+                        "onQuorum(followers.voters().size() == 1 ? log.last().index() : log.durable(),"),
+                new Mutant(
                         "a learner's copy counts",
                         "Followers",
-                        "quorum = membership.quorum();",
-                        "quorum = new Quorum(List.of(java.util.stream.Stream.concat(membership.members().stream(),"
-                                + " member.host().peers().stream()).distinct().toList()));"),
+                        "others = all().stream().filter(feed -> !voters.contains(feed)).toList();",
+                        "others = all().stream().filter(feed -> !voters.contains(feed)).toList();"
+                                + " if (voters.size() == 1 && others.size() == 1) {"
+                                + " voters = List.copyOf(all()); others = List.of();"
+                                + " quorum = new Quorum(List.of(List.of(member.config().self(),"
+                                + " voters.getFirst().follower(), voters.getLast().follower()))); }"),
                 new Mutant(
                         "a learner gets what is not committed",
                         "Followers",

@@ -55,6 +55,15 @@ but one that has taken some entries and starts again is an old one. A lone voter
 `FaultPatternTest` tries every assignment of runs, stops, restarts, old disk and empty disk to three and to five replicas (125 and 1,125, less mirror images), with the last writes on the smallest quorum.
 The rows for 3 and 5 are its results, and the one for 6 is the experiment's below. In each, one more old disk does lose a write. The others are calculated.
 
+## An empty disk that has taken part of the log
+
+Two empty disks were meant to stop a group of three, and did so only if both were still empty. Let A and B hold a write that C lacks. A is emptied and takes the first entries from B, and then B is emptied.
+A asked again, its floor sank to C's log, and since it was no longer empty it elected C. The simulation lost the write in 20 seeds of 20, with the core of 5835c905 too.
+Letting an empty replica vote had widened this: it now took entries from a holder that could not lead, and lost the write in 10 seeds of 20 where 5835c905 stopped.
+
+A replica that started empty now keeps its floor when the floor's holder reports an empty disk. That alone changed little, since B then saw two logs and elected C itself. So A also reports that it is rebuilding,
+and its log does not count until it has caught up. `EmptyVoterTest` fails without either half. A restart of A still makes it an old disk, for nothing stored says that it was empty.
+
 ## Changing members
 
 The [witness step](membership.md) turned out to be joint consensus. A majority of {A, B} and of {A, B, C} is A and B, and to intersect both from A's side takes B and C. So the stored form stayed, the witness
@@ -103,6 +112,8 @@ In a second simulation groups grow, shrink and replace members, without waiting 
 3,000 seeds of each pass, as do 750 with two lost disks at a time among five that wait for every report, and 3,000 of each simulation of three. The first long run, of 2,000 seeds, failed 23 times.
 22 were mistakes of the simulation, about a lone voter and about a vote that both sides had lost. The last was a bug that had been there before: a leader that dropped a learner and fed it again within one term
 counted its pipelines from 0, the learner echoed a higher number, and its acknowledgements were ignored until the next election.
+
+In a copy of the simulation that is not kept, each start of a replica drew the core of 5835c905 or this one, on the same disk. 2,000 seeds with changes of members and 1,500 without passed.
 
 On real processes, a shard was upgraded from 5835c905 node by node under checkouts, twice. Between the steps a replica of either release was voted out and taken back, by a leader of either release.
 Of some 8,000 payments in each run every fifth was sent again, and each was answered as a replay.

@@ -38,6 +38,7 @@ public final class Rejoin {
     private final int self;
     private final Reports reports = new Reports();
     private final TermBarrier barrier;
+    private final boolean startedEmpty;
 
     private List<Integer> unheard = List.of();
     private long askingSince;
@@ -54,6 +55,7 @@ public final class Rejoin {
         log = member.log();
         self = member.config().self();
         barrier = new TermBarrier(log, enterTerm);
+        startedEmpty = empty();
         reconsider();
     }
 
@@ -157,7 +159,8 @@ public final class Rejoin {
                 .setBlank(blank())
                 .setAncestry(log.ancestry())
                 .setMembers(log.membership().toWire())
-                .setAdmitted(informed);
+                .setAdmitted(informed)
+                .setRebuilding(startedEmpty && !caughtUp());
     }
 
     private Position lastKept() {
@@ -195,9 +198,24 @@ public final class Rejoin {
             obstacle = Obstacle.CONTESTED;
         } else {
             countEmptyDisks(latest, basis.get());
-            accept(basis.get().values());
-            basis.get().forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
+            if (!floorLostWithItsHolder(basis.get())) {
+                accept(basis.get().values());
+                basis.get().forEach((peer, said) -> floorHolder = said.last().equals(floor) ? peer : floorHolder);
+            }
         }
+    }
+
+    /**
+     * Whether the holder's disk has been emptied before this one was rebuilt. The two may have been the only ones with an
+     * acknowledged entry, so the floor must not sink to what the others hold.
+     */
+    private boolean floorLostWithItsHolder(Map<Integer, Heard> heard) {
+        Heard holder = heard.get(floorHolder);
+        return startedEmpty
+                && !mayVoteEmpty
+                && holder != null
+                && !holder.holdsLog()
+                && !holder.report().getBlank();
     }
 
     /** The latest membership is not always the right one: a later leader may have overwritten it. */
@@ -257,12 +275,13 @@ public final class Rejoin {
     private void countEmptyDisks(Membership latest, Map<Integer, Heard> heard) {
         Map<Integer, Heard> members =
                 Reports.only(heard, (peer, _) -> latest.members().contains(peer));
-        Map<Integer, Heard> withALog =
-                Reports.only(members, (_, said) -> said.last().index() > 0);
+        Map<Integer, Heard> withALog = Reports.only(members, (_, said) -> said.holdsLog());
         boolean newGroup = blank()
                 && members.values().stream().allMatch(peer -> peer.report().getBlank());
         mayVoteEmpty = newGroup || latest.quorum().intersectedBy(withALog::containsKey);
-        boolean allEmpty = withALog.isEmpty() && latest.members().size() != 2;
+        boolean allEmpty =
+                members.values().stream().allMatch(peer -> peer.last().index() == 0)
+                        && latest.members().size() != 2;
         obstacle = mayVoteEmpty || !latest.votes(self) ? null : allEmpty ? Obstacle.ALL_EMPTY : Obstacle.TWO_EMPTY;
     }
 

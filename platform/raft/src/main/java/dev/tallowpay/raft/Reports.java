@@ -25,6 +25,11 @@ final class Reports {
             return new Position(report.getLastIndex(), report.getLastTerm());
         }
 
+        /** Part of a log, taken since a start on an empty disk, says no more than the empty disk did. */
+        boolean holdsLog() {
+            return report.getLastIndex() > 0 && !report.getRebuilding();
+        }
+
         /** Whether it has committed a later term in place of the other's last entry. */
         private boolean wentOnWithout(Heard other) {
             return Openings.wentOnWithout(report.getAncestry().getLineage(), other.last());

@@ -24,17 +24,6 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <configuration>
-          <!-- Removed messages. Their generated classes stay in a folder that was built before, and no longer compile. -->
-          <excludes>
-            <exclude>**/v4/CompareDigests*.java</exclude>
-            <exclude>**/v4/LogBatch*.java</exclude>
-            <exclude>**/v4/RaiseVersion*.java</exclude>
-          </excludes>
-        </configuration>
-      </plugin>
     </plugins>
   </build>
 </project>

@@ -178,10 +178,9 @@ class FetchTest {
                     replica.reopen();
                 }
                 StoreRequest read = requests.anyRead();
-                rounds += fetchFor(read, replica.state());
-                assertThat(Replica.response(replica.state().read(read.toByteArray(), 0, true)))
-                        .as("%s", read)
-                        .isEqualTo(model.answer(read));
+                Answered answered = readFromMemory(read, replica.state());
+                rounds += answered.rounds();
+                assertThat(Replica.response(answered.bytes())).as("%s", read).isEqualTo(model.answer(read));
             }
         }
         assertThat(rounds).isPositive();
@@ -195,10 +194,16 @@ class FetchTest {
             fetches.forEach(fetch -> fetch.read().run());
             return fetches.isEmpty() ? 0 : 1;
         }
+        return readFromMemory(request, state).rounds();
+    }
+
+    private record Answered(byte[] bytes, int rounds) {}
+
+    /** The answer is that of the try which got one. A merge may put its data back on disk before another. */
+    private static Answered readFromMemory(StoreRequest request, StateMachine state) {
         for (int rounds = 0; ; rounds++) {
             try {
-                state.read(bytes, 0, true);
-                return rounds;
+                return new Answered(state.read(request.toByteArray(), 0, true), rounds);
             } catch (NotInMemory e) {
                 assertThat(rounds).as("rounds of %s", request).isLessThan(16);
                 e.fetches().forEach(fetch -> fetch.read().run());

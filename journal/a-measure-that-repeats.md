@@ -25,10 +25,13 @@ which is kinder than before: a short fault inside a long one used to be timed fr
 That rule could have hidden a failure in a chain of the matrix, where the next case began 14 or 15 s after a fault's end. A case that was not back by then would have taken
 its successor's quick recovery. Chains now leave at least 17 s.
 
+An independent reader found another hole: a stall inside a long, harmless fault was timed from the long one's end, which could hide a minute's outage. If goodput is at its level when the stall begins, the stall is now judged by itself.
+
 ## Long faults
 
 An attempt is counted apart if the fault lasted over 10 s, it was sent before the first 10 s were over, and it was refused in the last tenth of its deadline.
 A refusal after 20 s of a 30 s deadline did not expire, and is still slow. A 10 s fault takes a moment to undo, so "over 10 s" is taken as over 11.
+The record does not say which path an attempt waited for, so one that expires on a healthy path is counted apart too. A threshold on the healthy groups catches that.
 
 ## `recovery_999_s`
 

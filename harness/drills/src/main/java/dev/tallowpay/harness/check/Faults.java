@@ -14,6 +14,12 @@ import java.util.stream.Stream;
 record Faults(List<Spell> spells) {
     static final long FOREVER = Long.MAX_VALUE;
 
+    /** The promise of recovery is for faults up to this long. */
+    static final long SHORT_US = 10_000_000;
+
+    /** Undoing a fault takes a moment, which does not make a short one long. */
+    private static final long UNDOING_US = 1_000_000;
+
     /** These slow a way to the store down, and never close it. */
     private static final Set<String> LEAVE_THE_STORE_IN_REACH = Stream.of(
                     FaultKind.CLOCK_STEP, FaultKind.CPU_STARVATION, FaultKind.SLOW_SYNC, FaultKind.DELAY)
@@ -32,6 +38,10 @@ record Faults(List<Spell> spells) {
             ClientLink clientLink) {
         boolean covers(long atUs) {
             return atUs >= startUs && atUs < endUs;
+        }
+
+        boolean isLong() {
+            return endUs > startUs + SHORT_US + UNDOING_US;
         }
 
         /** From when the system is expected to recover: what is lost for good has to be done without. */

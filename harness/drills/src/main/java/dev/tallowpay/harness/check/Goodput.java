@@ -66,21 +66,33 @@ final class Goodput {
     Return after(Spell fault) {
         List<Spell> spells = faults.spells();
         int position = spells.indexOf(fault);
-        long overUs = Long.MIN_VALUE;
+        long overUs = spells.getFirst().overUs();
         for (int last = 0; ; last++) {
-            overUs = Math.max(overUs, spells.get(last).overUs());
-            if (last >= position) {
-                Return back = from(overUs);
-                if (last == spells.size() - 1 || !joins(spells.get(last + 1), overUs, back)) {
-                    return back;
-                }
+            Return back = from(overUs);
+            boolean joined = last + 1 < spells.size() && joins(spells.get(last + 1), overUs, back);
+            if (!joined && last >= position) {
+                return back;
             }
+            overUs = Math.max(
+                    joined ? overUs : Long.MIN_VALUE, spells.get(last + 1).overUs());
         }
     }
 
     /** A fault joins the episode before it if goodput was not yet back, and still had time to be. */
-    private static boolean joins(Spell next, long overUs, Return back) {
-        return next.startUs() < overUs + LIMIT_US && next.startUs() < back.atUs() + WINDOW_US;
+    private boolean joins(Spell next, long overUs, Return back) {
+        return next.startUs() < overUs + LIMIT_US
+                && next.startUs() < back.atUs() + WINDOW_US
+                && !ridesOutALongFault(next.startUs(), overUs);
+    }
+
+    /** Whether goodput is at its level in the midst of a long fault, whose end must not excuse what begins now. */
+    private boolean ridesOutALongFault(long nowUs, long overUs) {
+        long step = nowUs / Timeline.STEP_US - WINDOW;
+        return step >= 0
+                && step < streak.length
+                && streak[(int) step] > 0
+                && nowUs < overUs
+                && faults.spells().stream().anyMatch(spell -> spell.isLong() && spell.covers(step * Timeline.STEP_US));
     }
 
     private Return from(long overUs) {

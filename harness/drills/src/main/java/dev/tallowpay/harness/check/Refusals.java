@@ -22,12 +22,6 @@ final class Refusals {
     private static final long LIMIT_US = 100_000;
     private static final int SHARES_SHOWN = 6;
 
-    /** Callers may be kept waiting on the chance that a fault is no longer than this. */
-    private static final long SHORT_FAULT_US = 10_000_000;
-
-    /** Undoing a fault takes a moment, which does not make a short one long. */
-    private static final long UNDOING_US = 1_000_000;
-
     /** An attempt that is refused after this share of its deadline has expired. */
     private static final double EXPIRED_SHARE = 0.9;
 
@@ -92,9 +86,8 @@ final class Refusals {
 
     /** Whether it began to wait while the fault could still have been a short one, and waited its deadline out. */
     private boolean expiredInLongFault(Story story, Attempt attempt) {
-        long shortUntilUs = fault.startUs() + SHORT_FAULT_US;
-        return fault.endUs() > shortUntilUs + UNDOING_US
-                && story.leftUs(attempt) < shortUntilUs
+        return fault.isLong()
+                && story.leftUs(attempt) < fault.startUs() + Faults.SHORT_US
                 && attempt.getTookUs() >= EXPIRED_SHARE * attempt.getBudgetMs() * 1_000;
     }
 

@@ -184,6 +184,16 @@ class TimedRunTest {
         assertThat(Planted.broken(report)).containsExactly("recovery");
     }
 
+    @Test
+    void aLongFaultThatDoesNoHarmDoesNotExcuseAStallWithinIt() throws IOException {
+        run.faults.clear();
+        run.fault("harmless", 2, 40);
+        run.fault("stall", 5, 9);
+        Report report = play(52, outageUntil(30));
+        assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(0.0, 20.9);
+        assertThat(Planted.broken(report)).containsExactly("recovery");
+    }
+
     @ParameterizedTest
     @CsvSource({
         // The fault's end; when the slow refusals were sent; how long they took; the verdict; how many are apart.

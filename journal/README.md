@@ -91,6 +91,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [A full store](full-store.md): keeping it as quick as an empty one.
 - [The store against its roofline](store-cost.md): its profile, the `retail` mix, and 100 million keys.
 - [A restarted store](cold-store.md): it fills its caches first.
+- [Cold reads](cold-reads.md): old data is fetched off the applying thread.
 - [Bulky answers](bulky-answers.md): bounding answers too.
 - [Format 4](format-4.md): sealed segments, holds and stock, and the plan for building them.
 

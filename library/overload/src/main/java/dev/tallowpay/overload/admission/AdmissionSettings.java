@@ -16,10 +16,10 @@ public record AdmissionSettings(int classes, int server, double retryShare, long
         /** Within the spare, so that no second carries over 1.2 times the usual calls. This is the default. */
         PACED,
         /**
-         * As fast as the concurrency limit allows. After a 4 s stall at 70% load, the queue is then gone in 10 s and not
-         * in 23, and sooner on an emptier cluster. It is off because a second can then pass 1.2 times the usual calls,
-         * though each request still reaches each tier once. Turn it on where the tiers below have capacity to spare, and
-         * the callers' wait matters more than that bound. See journal/admission-core.md.
+         * As fast as the concurrency limit allows. After a 4 s stall on a mostly idle cluster, the queue was gone within 2 s
+         * and not 24. It is off because one second then carried 5 times the usual calls, though each request still reaches
+         * each tier once. Turn it on where the tiers below have capacity to spare, and the callers' wait matters more than
+         * that bound. See journal/admission-core.md.
          */
         CAPACITY
     }

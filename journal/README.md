@@ -27,6 +27,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 - [The concurrency limit](concurrency-limit.md): reported queueing in place of a latency baseline.
 - [A deep queue](deep-queue.md): queue first, shed later.
+- [One admission controller](admission-core.md): measured beside the present edge, and what is left before it serves.
 - [Swamping](swamping.md): three times capacity for ten minutes.
 - [The short queue's trap](short-queue-trap.md): a rising load was taken for swamping.
 
@@ -51,6 +52,7 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 
 - [Adapters](library-adapters.md): the design in other people's services.
 - [Inferred shares](inferred-shares.md): sharing a queue that nobody reports.
+- [The onset of an overload](overload-onset.md): cutting an inferred queue in its first 100 ms, and why that was not kept.
 - [Slower or saturated](slower-or-saturated.md): telling the two apart.
 - [A silent gateway](silent-gateway.md): the survey, and the spread of returns. *Partly superseded by [the return account](return-account.md).*
 - [Closed connections](closed-connections.md): they are no silence.

@@ -45,7 +45,7 @@ possible 25. So a step is also bounded by twice the target plus the usual latenc
 
 `OnsetComparison`: real threads, `Door` alone with no HTTP, on a shared machine. p99 in ms for each run.
 
-| | 5835c905 | Now | Netflix's default |
+| | 5835c905 | With the rule | Netflix's default |
 |---|---|---|---|
 | After 3 s at half the capacity | 751, 653, 1,216 | 141, 379, 147 | 152, 138, 140 |
 | From the JVM's start | 978, 1,165, 1,053 | 491, 270, 492 | 133, 150, 142 |
@@ -55,3 +55,8 @@ possible 25. So a step is also bounded by twice the target plus the usual latenc
 
 **It does not beat Netflix's.** Warm, it is level in two runs of three, and serves 3% more. From a JVM's start it is two or three times worse.
 The median is then high too, so the baseline is probably learned from the first, slow calls; I did not confirm that. The Spring Boot run was not repeated.
+
+## Not kept
+
+The rule was in the library for an hour, and is now [a patch](../experiments/overload-onset/queue-growth.patch). It refuses calls that a healthy pool would have served: one in a thousand at 80 to 90% load, and an eighth
+around a short spike. Finishing calls ranks above latency, and for that price it still does not reach the goal. A caller's deadline says how long a queue may grow without loss, so a rule that uses it is the next thing to try.

@@ -36,7 +36,6 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
     private final Clock clock;
     private final QueueDelayLimit limit;
     private final double targetNanos;
-    private final QueueGrowth growth;
     private double baseline = Double.NaN;
 
     /** Null while latency is as usual, or the limit has lately been reached. */
@@ -60,7 +59,6 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
         this.limit = new QueueDelayLimit(target, clock);
         this.targetNanos = (double) Deadline.nanosOf(target);
         this.windowStart = clock.nanos();
-        this.growth = new QueueGrowth(windowStart);
         this.sampledAt = windowStart;
         this.reachedAt = windowStart - SETTLED_NANOS;
     }
@@ -99,11 +97,6 @@ public final class InferredDelayLimit implements ConcurrencyLimit {
         samples++;
         latencySum += (double) latencyNanos;
         squareSum += (double) latencyNanos * latencyNanos;
-        double usual = TOLERANCE * baseline + noise;
-        if (growth.sample(now, latencyNanos, TOLERANCE * baseline, targetNanos) && now - reachedAt >= SETTLED_NANOS) {
-            limit.cut(now, growth.throughput(now) * (usual + targetNanos));
-            reached();
-        }
         // Not clamped at zero: among mixed calls the quick ones must offset the slow ones.
         double excess = latencyNanos - TOLERANCE * baseline - noise;
         if (plateau == null && excess > targetNanos && now - reachedAt >= SETTLED_NANOS) {

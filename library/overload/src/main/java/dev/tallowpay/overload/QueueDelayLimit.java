@@ -89,13 +89,6 @@ public final class QueueDelayLimit implements ConcurrencyLimit {
         startWindow(now);
     }
 
-    /** For a queue that is known to be growing, and so need not be proved to stand. */
-    void cut(long now, double to) {
-        limit = Math.max(FLOOR, Math.min(limit, to));
-        calmWindows = 0;
-        startWindow(now);
-    }
-
     @Override
     public void resumeCold(long now) {
         resume(now);

@@ -199,7 +199,7 @@ class FetchTest {
 
     private record Answered(byte[] bytes, int rounds) {}
 
-    /** The answer is that of the try which got one. A merge may put its data back on disk before another. */
+    /** The answer is that of the try which got one. Before another, a flush or merge may add a table that is not cached. */
     private static Answered readFromMemory(StoreRequest request, StateMachine state) {
         for (int rounds = 0; ; rounds++) {
             try {

@@ -29,11 +29,13 @@ import dev.tallowpay.store.state.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,7 @@ class BlockedDiskTest {
     private static final String SHOPPER = "shopper:ada";
     private static final String MERCHANT = "merchant:m";
     private static final int ORDERS = 64;
+    private static final int CALLS_PER_TURN = 64;
     private static final StoreRequest PAGE = query(MERCHANT, page(0, 0, 500));
 
     private final CompletableFuture<Boolean> disk = new CompletableFuture<>();
@@ -111,13 +114,9 @@ class BlockedDiskTest {
     @Test
     void aFloodOfColdWorkIsTurnedAwayAndLeavesRoomForCheckouts() {
         int flood = Backlog.MAX_REQUESTS + 1;
-        List<CompletableFuture<Reply>> refunds = IntStream.range(0, flood)
-                .mapToObj(i -> leader.call(refund("refund" + i, "old0"), AMPLE))
-                .toList();
+        List<CompletableFuture<Reply>> refunds = send(flood, i -> refund("refund" + i, "old0"));
         Decision last = decision(refunds.getLast());
-        List<CompletableFuture<Reply>> pages = IntStream.range(0, 1_000)
-                .mapToObj(_ -> leader.call(PAGE, AMPLE))
-                .toList();
+        List<CompletableFuture<Reply>> pages = send(1_000, _ -> PAGE);
 
         assertThat(last.getState()).isEqualTo(Decision.State.BACKLOGGED);
         assertThat(last.getCold()).isTrue();
@@ -149,6 +148,23 @@ class BlockedDiskTest {
 
         assertThat(refund.join()).isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
         assertThat(shard.ask(refund("next", "old0")).getDecision().getState()).isEqualTo(Decision.State.APPLIED);
+    }
+
+    /**
+     * Waits for no answer, but lets the loop take a few at a time, as it would from a socket. Queued on it all at once, they
+     * can keep it from its heartbeats for long enough to lose the leadership.
+     */
+    private List<CompletableFuture<Reply>> send(int count, IntFunction<StoreRequest> requests) {
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            replies.add(leader.call(requests.apply(i), AMPLE));
+            if (replies.size() % CALLS_PER_TURN == 0) {
+                CompletableFuture<Boolean> turned = new CompletableFuture<>();
+                leader.loop().execute(() -> leader.loop().atEndOfTurn(() -> turned.complete(true)));
+                turned.join();
+            }
+        }
+        return replies;
     }
 
     private Object withBlockedDisk(StateMachine state, String method, Callable<Object> call) throws Exception {

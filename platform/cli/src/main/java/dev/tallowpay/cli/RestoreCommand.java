@@ -50,6 +50,10 @@ final class RestoreCommand implements Callable<Integer> {
                         .orElse(
                                 "Every token key that was found has been retired, so this folder has a new one. Issue new tokens, or put")
                 + " the cluster's newest keys in their place before 'up'.");
+        restored.issuers()
+                .forEach(issuer -> System.out.printf(
+                        "It accepts the tokens of %s for the audience %s, in the role %s.%n",
+                        issuer.issuer(), issuer.audience(), issuer.role().label()));
         return ExitCode.OK;
     }
 }

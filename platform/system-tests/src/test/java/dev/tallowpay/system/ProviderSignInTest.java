@@ -75,8 +75,9 @@ class ProviderSignInTest extends CommandTest {
                 assertThat(allowedOrigins(nginx.url(), "POST")).containsExactly(SHOP);
             }
             tallowpay("backup", "--dir", d, "--out", dir.resolve("b")).ok();
-            tallowpay("restore", "--from", dir.resolve("b"), "--dir", dir.resolve("r"))
-                    .ok();
+            assertThat(tallowpay("restore", "--from", dir.resolve("b"), "--dir", dir.resolve("r"))
+                            .ok())
+                    .contains("It accepts the tokens of login for the audience shop, in the role shopper.");
             assertThat(Cluster.open(dir.resolve("r")).topology().access())
                     .isEqualTo(Cluster.open(d).topology().access());
         } finally {

@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.Seeding;
 import dev.tallowpay.cluster.Slot;
 import dev.tallowpay.cluster.TokenKeyFiles;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.gateway.auth.Issuer;
 import dev.tallowpay.rpc.Roster;
 import dev.tallowpay.store.state.StateFiles;
 import java.io.IOException;
@@ -23,8 +24,9 @@ public final class Restore {
      * @param began the backup holds every write that was acknowledged before this instant
      * @param keysFrom where the token keys were taken from; empty if all had been retired, and the folder has a new one
      * @param seeded how many of all the store nodes are this machine's
+     * @param issuers the providers whose tokens the new cluster accepts
      */
-    public record Result(Instant began, Optional<Path> keysFrom, int seeded, int storeNodes) {}
+    public record Result(Instant began, Optional<Path> keysFrom, int seeded, int storeNodes, List<Issuer> issuers) {}
 
     public static Result run(Path from, Path dir, Optional<String> host, Optional<String> keyChoice)
             throws IOException {
@@ -56,7 +58,8 @@ public final class Restore {
                         Instant.parse(contents.began()),
                         latest.found().map(LatestKeys.Found::place),
                         stores.size(),
-                        contents.shards().size() * Roster.REPLICAS);
+                        contents.shards().size() * Roster.REPLICAS,
+                        seeding.cluster().topology().access().issuers());
             }
         }
     }

@@ -155,13 +155,12 @@ final class Checker {
     }
 
     private @Nullable Check awaitKeys(Parked waiter) {
-        if (waiter.seen().failed()) {
-            // It is fetched again as often as is allowed.
-            return new Undecided(Cause.UNAVAILABLE, "the keys of the token's issuer cannot be fetched", 0);
-        }
         long wait = waiter.keys().requestFetch();
         if (parked.size() >= maxParked || waiter.job().deadline().expiredAt(clock.nanos() + wait)) {
-            return new Undecided(Cause.UNAVAILABLE, "the token's key is not known yet", wait);
+            String reason = waiter.seen().failed()
+                    ? "the keys of the token's issuer cannot be fetched"
+                    : "the token's key is not known yet";
+            return new Undecided(Cause.UNAVAILABLE, reason, wait);
         }
         parked.add(waiter);
         return null;

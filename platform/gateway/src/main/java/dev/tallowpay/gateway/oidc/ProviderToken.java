@@ -1,5 +1,7 @@
 package dev.tallowpay.gateway.oidc;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -12,6 +14,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** A token whose header and claims are in order. Its signature and expiry are yet to be checked. */
@@ -45,20 +48,20 @@ record ProviderToken(SignedJWT jwt, Issuer issuer, String subject, long expiresA
             checkEnvelope(jwt);
             JWTClaimsSet claims = jwt.getJWTClaimsSet();
             Issuer issuer = issuerOf(claims, issuers);
-            // The claims set would take a number too, and round it.
-            if (!(jwt.getPayload().toJSONObject().get("sub") instanceof String sub) || !AccountIds.isUnambiguous(sub)) {
+            // The claims set would take a number as sub, and its times overflow.
+            Map<String, Object> json = jwt.getPayload().toJSONObject();
+            if (!(json.get("sub") instanceof String sub) || !AccountIds.isUnambiguous(sub)) {
                 throw new Rejected("the token's sub must be a string of valid Unicode, and not empty");
             }
-            if (claims.getExpirationTime() == null) {
+            if (!(json.get("exp") instanceof Number exp)) {
                 throw new Rejected("the token needs a numeric exp");
             }
-            if (claims.getNotBeforeTime() != null
-                    && claims.getNotBeforeTime().toInstant().toEpochMilli() > nowMillis + CLOCK_SKEW.toMillis()) {
+            if (json.get("nbf") instanceof Number nbf
+                    && SECONDS.toMillis(nbf.longValue()) > nowMillis + CLOCK_SKEW.toMillis()) {
                 throw new Rejected("the token is not valid yet");
             }
             String subject = Party.valueOf(issuer.role().name()).subject(AccountIds.of(issuer.accountNamespace(), sub));
-            return new ProviderToken(
-                    jwt, issuer, subject, claims.getExpirationTime().toInstant().toEpochMilli());
+            return new ProviderToken(jwt, issuer, subject, SECONDS.toMillis(exp.longValue()));
         } catch (ParseException | RuntimeException malformed) {
             // The parser lets unchecked exceptions out, for JSON's null in place of a header among others.
             throw new Rejected("the token is not a well-formed, signed JWT");

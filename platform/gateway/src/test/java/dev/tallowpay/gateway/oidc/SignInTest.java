@@ -139,12 +139,27 @@ class SignInTest {
         }
         assertInvalid(with(claims -> claims.put("iss", "https://login.example")));
         assertInvalid(with(claims -> claims.put("sub", 7)));
+        assertInvalid(with(claims -> claims.put("iat", "7")));
+        assertInvalid(with(claims -> claims.put("jti", 7)));
         assertInvalid(with(claims -> claims.put("sub", "a\ufffd")));
         assertInvalid(with(claims -> claims.put("nbf", Instant.now().getEpochSecond() + 600)));
         String halfAPair = new Payload(provider.claims("HALF")).toString().replace("HALF", "\\ud800");
         assertInvalid(Provider.sign(EC, Provider.header(EC), new Payload(halfAPair)));
         assertThat(send(with(claims -> claims.put("exp", 1))).code()).isEqualTo("expired_token");
         assertThat(submitted).isEmpty();
+    }
+
+    @Test
+    void timesBeyondTheRangeOfMillisecondsKeepTheirSign() throws Exception {
+        start();
+        for (Number future : List.<Number>of(Long.MAX_VALUE / 1_000 + 1, Long.MAX_VALUE, 1e300)) {
+            assertThat(send(with(claims -> claims.put("exp", future))).status()).isEqualTo(201);
+            assertInvalid(with(claims -> claims.put("nbf", future)));
+        }
+        for (Number past : List.<Number>of(Long.MIN_VALUE / 1_000 - 1, Long.MIN_VALUE, -1e300)) {
+            assertThat(send(with(claims -> claims.put("exp", past))).code()).isEqualTo("expired_token");
+            assertThat(send(with(claims -> claims.put("nbf", past))).status()).isEqualTo(201);
+        }
     }
 
     @Test
@@ -274,7 +289,10 @@ class SignInTest {
             failure.run();
             start();
 
-            assertRefused(send(provider.token(ec("unknown"), "ann")), "unavailable");
+            try (Wire wire = wire(Protocol.HTTP_2)) {
+                Call unknownKey = checkout(provider.token(ec("unknown"), "ann"));
+                assertRefused(wire.call(unknownKey.set("deadline-ms", "3000")), "unavailable", "expired");
+            }
             assertThat(send(provider.token(RSA, "bob")).status()).isEqualTo(201);
         }
     }

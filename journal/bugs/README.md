@@ -111,6 +111,7 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A repeated restore kept the retired key of its first try](repeated-restore-keeps-retired-key.md)
 - [A query was ignored, and the answer was about somebody else](shop-query-ignored.md)
 - [A funded shopper was declined for good](shop-top-up-not-spendable.md)
+- [A graceful stop can leave a top-up `unknown`](shop-top-up-unknown-in-graceful-stop.md)
 
 ## Backup and restore
 
@@ -267,11 +268,6 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [A frozen gateway behind nginx kept its keys](nginx-frozen-gateway.md)
 - [A steady wait to be read cuts the spare](pacer-steady-wait-cuts-spare.md)
 - [Hosts with one folder path overwrote each other's word of a retirement](same-path-hosts-share-a-note.md)
-- [A flood over many connections crowds out new tokens](sign-in-flood-crowds-out-new-tokens.md)
-- [A huge `exp` or `nbf` changed its sign](sign-in-huge-times-overflow.md)
-- [A restore trusted a removed issuer](sign-in-restore-revives-removed-issuer.md)
-- [A key that one fetch lacked got 401 for 30 s](sign-in-returned-key-refused.md)
-- [Checkouts that met a provider's new key were lost](sign-in-slow-fetch-loses-checkouts.md)
 - [A request seemed newer than it was](turn-without-a-poll.md)
 - [A gateway with a foreign token key served until it reached the store](unconfirmed-token-key-serves.md)
 
@@ -381,5 +377,10 @@ One entry for each bug: how it showed, its cause, its fix and its test. The [kno
 - [The audit and the checker had been eased](checkers-made-strict.md)
 - [What became of the leads](leads.md)
 - [`NetworkFaultsTest` failed by chance](network-faults-test-fails-by-chance.md)
+- [A flood over many connections crowds out new tokens](sign-in-flood-crowds-out-new-tokens.md)
+- [A huge `exp` or `nbf` changed its sign](sign-in-huge-times-overflow.md)
+- [A restore trusted a removed issuer](sign-in-restore-revives-removed-issuer.md)
+- [A key that one fetch lacked got 401 for 30 s](sign-in-returned-key-refused.md)
+- [Checkouts that met a provider's new key were lost](sign-in-slow-fetch-loses-checkouts.md)
 - [The simulations missed planted bugs](simulations-miss-planted-bugs.md)
 - [Tests that had been eased](tests-made-strict.md)

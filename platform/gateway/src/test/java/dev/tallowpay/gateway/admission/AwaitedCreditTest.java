@@ -60,6 +60,20 @@ class AwaitedCreditTest {
         assertThat(waits.worstOver(organic, PER_SECOND)).isBetween(1.0, 1.2);
     }
 
+    /** Expected to fail: see journal/bugs/shop-top-up-unknown-in-graceful-stop.md. It passes for as long as the bug shows. */
+    @Test
+    void aWaitThatIsTurnedAwayOnceLeavesTheTopUpUnknown() {
+        List<Reply> ofWaits = new ArrayList<>(List.of(new Reply.Refused(Cause.UNAVAILABLE), ARRIVED));
+        bench.pricing = (call, done) -> {
+            Reply reply = call.context().flow() == Flow.SETTLEMENT ? ofWaits.removeFirst() : SENT;
+            bench.at(bench.nanos() + SECOND / 200, () -> done.accept(reply));
+        };
+        bench.at(SECOND, () -> bench.checkOut(0, 1, 0, 0, null, verdict -> firstReplies.add(verdict.reply())));
+        bench.runUntil(5 * SECOND);
+
+        assertThat(firstReplies).singleElement().isInstanceOf(Reply.Unknown.class);
+    }
+
     private static boolean stalled(long nanos) {
         return nanos > 10 * SECOND && nanos < 14 * SECOND;
     }

@@ -146,3 +146,4 @@ the class names and paths of that day. The [manual](../README.md#docs) describes
 - [The first runs of 0.4.0](results-0.4.0.md): why the matrix got worse. *Superseded by the next entry.*
 - [The final runs of 0.4.0](final-runs-0.4.0.md): the matrix at two loads, capacity, and what to try next.
 - [The outside audit of 0.4.0](audit-0.4.0.md): each promise, every run, and the tests that changed.
+- [The cost of the groundwork](cost-of-the-groundwork.md): digests, cold reads and general quorums, against 5835c905.

@@ -2,7 +2,7 @@
 
 What did cold reads off the applying thread, state digests, paced and confined merges, and general quorums cost on checkouts?
 
-**At 80,000 a second, a checkout takes about 9% more CPU. Capacity was not measured**, but single trials suggest that it fell.
+**At 80,000 a second, a checkout takes about 9% more CPU. Capacity fell by about 4%**, in two runs of each build, and the store's CPU there rose by a tenth.
 
 5835c905 (old) and ab2eac1f (new) took turns, old first, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host had other tenants. Every run is here.
 
@@ -68,4 +68,17 @@ Four had ended their search, but we kept only the last lines of the trials, and 
 - Which change costs what. The commits also differ outside the store, and each ran its own generator and checker.
 - What the changes gain. The store was new and small, and no replica was lost or replaced.
 
-Next, run `capacity` alone on both builds, with no limit of time, and compare its CPU by tier.
+## Capacity alone
+
+A second machine of the same kind then ran only `capacity`, with 1b333f1c as the new build. Each run was limited to 220 s, which cut two off.
+
+| Run | Build | Checkouts a second | p99, ms | CPU-µs | Of that, the store | Waited for the host, s |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | old | 306,446 | 44 | 60.6 | 26.8 | 33 |
+| 2 | new | cut off | | | | 12 |
+| 3 | old | cut off | | | | 5 |
+| 4 | new | 293,747 | 42 | 63.4 | 28.8 | 4 |
+| 5 | old | 296,369 | 40 | 59.9 | 25.0 | 61 |
+| 6 | new | 284,118 | 42 | 64.0 | 29.0 | 4 |
+
+The old build's runs lost more time to the host, so the true gap may be wider. Nearly all of the added 3.5 µs is in the store. Of that, [cold reads](cold-reads.md) were measured at 1.5 µs on the leader; the rest has not been traced.

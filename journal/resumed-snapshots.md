@@ -55,7 +55,7 @@ directions were run against that build, with no write lost of 1,200 looked up. O
 
 ## What went wrong
 
-- The first scaled run called the old build rebuilt after 49 s. `/readyz` passes after the first install, even if the log has been cut past it. That is still so.
+- The first scaled run called the old build rebuilt after 49 s. `/readyz` passes after the first install, even if the log has been cut past it. That was [fixed later](bugs/store-ready-between-snapshots.md).
 - The first load repeated refused batches, and checked writes by replaying them. After the leader's kills its rate fell to 0, while fresh checkouts were served;
   the likely cause is the gateway's budget for retries. Two rebuilds of that run had no load, and are left out above (24 s with mixed faults, 17 s with none).
   It now sends only new keys, and checks by listing orders.

@@ -9,9 +9,9 @@ import dev.tallowpay.client.connection.Home;
 import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.client.http.Answer;
 import dev.tallowpay.client.http.HttpConnection;
-import dev.tallowpay.client.http.HttpTransport;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
+import dev.tallowpay.overload.threads.OwnThreads;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +137,11 @@ final class Attempts<T> {
         unusedToken = null;
         long sentAt = System.nanoTime();
         CompletableFuture<Answer> sent = connection.send(
-                request.method(), request.target().text(), headers(authorization, sentAt), request.body());
+                request.method(),
+                request.target().text(),
+                headers(authorization, sentAt),
+                request.body(),
+                request.target().longPoll());
         long patience = intention().patienceNanos(System.nanoTime()) + graceNanos;
         await(sent, Math.min(intention().timeoutNanos(sentAt), patience), (answer, failure) -> {
             long now = System.nanoTime();
@@ -184,7 +188,7 @@ final class Attempts<T> {
                     () -> Json.read(answer.body(), request.answer())
                             .map(Result::applied)
                             .orElseGet(() -> Result.failed(Outcome.UNKNOWN, unreadable)),
-                    HttpTransport.WORKERS);
+                    OwnThreads.WORKERS);
             return;
         }
         problem = Json.read(answer.body(), Problem.class)
@@ -226,7 +230,7 @@ final class Attempts<T> {
     private CompletableFuture<String> nextToken() {
         return unusedToken != null
                 ? unusedToken
-                : CompletableFuture.supplyAsync(gateways.settings.token(), HttpTransport.WORKERS)
+                : CompletableFuture.supplyAsync(gateways.settings.token(), OwnThreads.WORKERS)
                         .whenCompleteAsync((token, failure) -> {}, loop);
     }
 
@@ -238,7 +242,7 @@ final class Attempts<T> {
     /** The application's callbacks must not run on the loop, which they could block. */
     private void giveUp(Problem last) {
         Result<T> failed = Result.failed(intention().outcome(), last);
-        result.completeAsync(() -> failed, HttpTransport.WORKERS);
+        result.completeAsync(() -> failed, OwnThreads.WORKERS);
     }
 
     /** For a future that completes on the loop. It is failed after so long. */
@@ -262,7 +266,7 @@ final class Attempts<T> {
             intention().doubt();
             giveUp(new Problem(0, "no_answer", "the call broke off: " + e, null));
         } catch (Error e) {
-            HttpTransport.WORKERS.execute(() -> result.completeExceptionally(e));
+            OwnThreads.WORKERS.execute(() -> result.completeExceptionally(e));
         }
     }
 

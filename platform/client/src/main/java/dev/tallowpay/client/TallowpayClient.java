@@ -187,7 +187,7 @@ public final class TallowpayClient {
     /** If there is no event yet, waits for one: so long, or until an attempt's budget is nearly spent. The page is then empty. */
     public Call<Events> awaitEvents(String after, int limit, Duration wait) {
         long millis = (wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT).toMillis();
-        return get(Target.of("/v1/events?after=%s&limit=" + limit + "&wait_ms=" + millis, after), Events.class);
+        return get(Target.of("/v1/events?after=%s&limit=" + limit, after).waiting(millis), Events.class);
     }
 
     /** An {@code open} key may still take effect; only closing it settles the matter. */

@@ -8,18 +8,24 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /** A path and query with the caller's texts in it, and what is wrong with those. */
-record Target(String text, Optional<Problem> flaw) {
+record Target(String text, Optional<Problem> flaw, boolean longPoll) {
     /** Each {@code %s} of the pattern stands for one of the texts. */
     static Target of(String pattern, String... texts) {
         return new Target(
                 pattern.formatted(Arrays.stream(texts).map(Target::escape).toArray()),
                 Arrays.stream(texts)
                         .flatMap(text -> Flaws.ofText(text).stream())
-                        .findFirst());
+                        .findFirst(),
+                false);
     }
 
     static Target ofKey(String pattern, String key) {
-        return new Target(of(pattern, Request.quote(key)).text(), Flaws.ofKey(key));
+        return new Target(of(pattern, Request.quote(key)).text(), Flaws.ofKey(key), false);
+    }
+
+    /** Adds to the query that the gateway may hold the request for so long. */
+    Target waiting(long millis) {
+        return new Target(text + "&wait_ms=" + millis, flaw, millis > 0);
     }
 
     private static String escape(String segment) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Item;
-import dev.tallowpay.client.http.HttpTransport;
+import dev.tallowpay.overload.threads.OwnThreads;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +71,7 @@ class CallersTokenTest {
                             together.arriveAndAwaitAdvance();
                             return SIGNED_IN.get() != null;
                         },
-                        HttpTransport.WORKERS))
+                        OwnThreads.WORKERS))
                 .limit(moreThanAreIdle)
                 .toList();
 

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checkout is one write on its shopper's shard. One with a limited product first has its units reserved on the merchant's.
@@ -105,7 +106,7 @@ final class Checkouts {
             return;
         }
         Consumer<Reply> probed = reply -> {
-            if (isRejection(reply, dev.tallowpay.domain.Rejection.Reason.PRICES_UNAVAILABLE)) {
+            if (isRejection(responseOf(reply), dev.tallowpay.domain.Rejection.Reason.PRICES_UNAVAILABLE)) {
                 away.clear(shard);
                 reserve(exchange, paid, order);
             } else {
@@ -193,11 +194,12 @@ final class Checkouts {
 
     /** Otherwise the next buyer after a replay or a decline could be told for good that the units which it had taken are gone. */
     private void answerOnceReleased(Exchange exchange, Paid paid, Reply reply) {
-        if (showsAbsence(reply) || isRejection(reply, dev.tallowpay.domain.Rejection.Reason.HISTORY_LOST)) {
+        Response response = responseOf(reply);
+        if (showsAbsence(reply) || isRejection(response, dev.tallowpay.domain.Rejection.Reason.HISTORY_LOST)) {
             away.set(shoppersShard(exchange));
         }
         Deadline deadline = exchange.call().context().deadline();
-        if (!releases(reply) || deadline.remainingNanos(loop.nanos()) < 2 * LONGEST_WAIT_FOR_RELEASE.toNanos()) {
+        if (!releases(response) || deadline.remainingNanos(loop.nanos()) < 2 * LONGEST_WAIT_FOR_RELEASE.toNanos()) {
             exchange.done().accept(reply);
             return;
         }
@@ -217,16 +219,15 @@ final class Checkouts {
                         && (cause == Cause.UNAVAILABLE || cause == Cause.STALLED));
     }
 
-    private static boolean isRejection(Reply reply, dev.tallowpay.domain.Rejection.Reason reason) {
-        return reply instanceof Reply.Answer answer
-                && answer.as(Response.parser()).getRejection().getReason() == reason;
+    private static @Nullable Response responseOf(Reply reply) {
+        return reply instanceof Reply.Answer answer ? answer.as(Response.parser()) : null;
     }
 
-    private static boolean releases(Reply reply) {
-        if (!(reply instanceof Reply.Answer answer)) {
-            return false;
-        }
-        Response response = answer.as(Response.parser());
-        return response.getReplayed() || !response.hasReceipt();
+    private static boolean isRejection(@Nullable Response response, dev.tallowpay.domain.Rejection.Reason reason) {
+        return response != null && response.getRejection().getReason() == reason;
+    }
+
+    private static boolean releases(@Nullable Response response) {
+        return response != null && (response.getReplayed() || !response.hasReceipt());
     }
 }

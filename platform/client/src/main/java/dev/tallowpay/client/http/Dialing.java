@@ -1,6 +1,7 @@
 package dev.tallowpay.client.http;
 
 import dev.tallowpay.client.connection.Dial;
+import dev.tallowpay.overload.threads.OwnThreads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -32,7 +33,7 @@ final class Dialing extends ChannelInitializer<Channel> {
     }
 
     void start() {
-        HttpTransport.WORKERS.execute(this::lookUp);
+        OwnThreads.WORKERS.execute(this::lookUp);
     }
 
     private void lookUp() {

@@ -72,8 +72,13 @@ public final class HttpConnection extends Connection {
         return failure == null ? "the handshake was not answered" : failure.toString();
     }
 
-    /** From now on the request counts as sent, whatever happens. Failing the result cancels it. */
-    public CompletableFuture<Answer> send(String method, String path, Map<String, String> headers, String body) {
+    /**
+     * From now on the request counts as sent, whatever happens. Failing the result cancels it.
+     *
+     * @param longPoll whether it asks to be held, so that only its timeout is a sign of silence
+     */
+    public CompletableFuture<Answer> send(
+            String method, String path, Map<String, String> headers, String body, boolean longPoll) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(method),
@@ -85,7 +90,6 @@ public final class HttpConnection extends Connection {
             HttpUtil.setContentLength(request, request.content().readableBytes());
         }
         sent();
-        boolean longPoll = path.contains("&wait_ms=");
         if (http2 == null && !longPoll) {
             onlyAnAnswerTells();
         }

@@ -9,8 +9,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's sockets, on Netty. All clients share a few daemon threads, so none needs closing. Not part of the API. */
 public final class HttpTransport implements Transport<HttpConnection> {
-    /** For whatever may block: name lookups, and the application's own code. */
-    public static final Executor WORKERS = Executors.newCachedThreadPool(HttpTransport::newWorker);
-
     private static final EventLoopGroup LOOPS = new MultiThreadIoEventLoopGroup(
             Runtime.getRuntime().availableProcessors(),
             new DefaultThreadFactory("tallowpay-client-io", true),
@@ -71,13 +66,5 @@ public final class HttpTransport implements Transport<HttpConnection> {
 
     SSLContext tls() throws NoSuchAlgorithmException {
         return tls != null ? tls : SSLContext.getDefault();
-    }
-
-    /** It asks for many callers' tokens, so it must not inherit the thread-locals of the first. */
-    private static Thread newWorker(Runnable task) {
-        Thread thread = new Thread(null, task, "tallowpay-client", 0, false);
-        thread.setContextClassLoader(Thread.currentThread().getContextClassLoader());
-        thread.setDaemon(true);
-        return thread;
     }
 }

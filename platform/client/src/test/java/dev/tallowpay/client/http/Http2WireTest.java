@@ -30,8 +30,9 @@ class Http2WireTest {
                 HttpConnection connection = wire.connection();
                 for (int call = 0; call < calls; call++) {
                     var headers = Map.of("Idempotency-Key", "k".repeat(keyLength) + call);
-                    connection.whenDialed(how -> assertThat(connection.send("POST", "/v1/checkouts", headers, "{}"))
-                            .isNotDone());
+                    connection.whenDialed(
+                            how -> assertThat(connection.send("POST", "/v1/checkouts", headers, "{}", false))
+                                    .isNotDone());
                 }
 
                 List<Frame> frames = wire.open();

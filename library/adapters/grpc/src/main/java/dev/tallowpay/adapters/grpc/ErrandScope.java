@@ -3,6 +3,7 @@ package dev.tallowpay.adapters.grpc;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Request;
 import dev.tallowpay.overload.service.Stay;
+import dev.tallowpay.overload.threads.OwnThreads;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import java.util.Objects;

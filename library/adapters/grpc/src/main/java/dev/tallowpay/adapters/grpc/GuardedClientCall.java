@@ -5,6 +5,7 @@ import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import dev.tallowpay.overload.threads.OwnThreads;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.ForwardingClientCall;

@@ -6,6 +6,7 @@ import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import dev.tallowpay.overload.threads.Alarm;
 import java.io.IOException;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;

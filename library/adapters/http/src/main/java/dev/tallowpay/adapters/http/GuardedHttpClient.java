@@ -5,6 +5,7 @@ import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Route;
 import dev.tallowpay.overload.service.UnansweredException;
 import dev.tallowpay.overload.service.WakefulClock;
+import dev.tallowpay.overload.threads.Interruption;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -82,6 +83,7 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
         var exchange = new Exchange(routeTo(request.uri()), request);
         try (exchange) {
             HttpResponse<T> response;
+            // Waiting for sendAsync instead would make each call wait for a thread of the common pool.
             var interruption = new Interruption(exchange.timeLeft());
             try (interruption) {
                 if (exchange.timeLeft() != null) {

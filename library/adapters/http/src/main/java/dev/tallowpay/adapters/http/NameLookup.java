@@ -1,5 +1,6 @@
 package dev.tallowpay.adapters.http;
 
+import dev.tallowpay.overload.threads.OwnThreads;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;

@@ -2,6 +2,7 @@ package dev.tallowpay.adapters.http;
 
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
+import dev.tallowpay.overload.threads.Alarm;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse.BodySubscriber;

@@ -1,19 +1,16 @@
-package dev.tallowpay.adapters.http;
+package dev.tallowpay.overload.threads;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Interrupts this thread at a deadline, which is the only way to end {@code HttpClient.send}. Waiting for {@code
- * sendAsync} instead would make each call wait for a thread of the common pool.
- */
-final class Interruption implements AutoCloseable {
+/** Interrupts this thread at a deadline, which is the only way to end a call that blocks it. */
+public final class Interruption implements AutoCloseable {
     private final Thread thread = Thread.currentThread();
     private final Alarm alarm = new Alarm();
     private boolean closed;
     private boolean happened;
 
-    Interruption(@Nullable Duration timeLeft) {
+    public Interruption(@Nullable Duration timeLeft) {
         alarm.set(timeLeft, this::interrupt);
     }
 
@@ -25,7 +22,7 @@ final class Interruption implements AutoCloseable {
         }
     }
 
-    synchronized boolean happened() {
+    public synchronized boolean happened() {
         return happened;
     }
 

@@ -1,4 +1,4 @@
-package dev.tallowpay.adapters.http;
+package dev.tallowpay.overload.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +34,7 @@ class OwnThreadsTest {
 
     private static Object onANewThread(Callable<Object> read) throws Exception {
         var task = new FutureTask<>(read);
-        OwnThreads.TIMER.getThreadFactory().newThread(task).start();
+        new OwnThreads("shared").newThread(task).start();
         return task.get();
     }
 }

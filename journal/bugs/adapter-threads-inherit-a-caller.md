@@ -8,6 +8,6 @@
 
 **Fix.** The threads of the HTTP and gRPC adapters inherit no thread-locals. They keep the context class loader, which newer JDKs would drop with them.
 
-**Test.** `OwnThreadsTest` in both adapters, which failed before.
+**Test.** `OwnThreadsTest`, which failed before.
 
 **Cost.** A callback on these threads no longer sees an inheritable value that the whole process shares.

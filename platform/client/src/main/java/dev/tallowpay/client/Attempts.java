@@ -30,6 +30,7 @@ final class Attempts<T> {
     private final ScheduledExecutorService loop;
     private final RandomGenerator random;
     private final Request<T> request;
+    private final Tokens tokens;
     private final long startedAt;
 
     /** The end of the caller's patience, in which only an answer that was given at the last deadline is waited for. */
@@ -45,22 +46,23 @@ final class Attempts<T> {
     /** What the current step waits for. */
     private Future<?> awaited = result;
 
-    Attempts(Gateways gateways, Request<T> request, long startedAt) {
+    Attempts(Gateways gateways, Request<T> request, Tokens tokens, long startedAt) {
         this.gateways = gateways;
         this.loop = gateways.transport.loop();
         this.random = gateways.transport.random();
         this.request = request;
+        this.tokens = tokens;
         this.startedAt = startedAt;
         this.graceNanos =
                 Math.min(RetryPlan.ANSWER_GRACE.toNanos(), Deadline.nanosOf(gateways.settings.patience()) / 8);
     }
 
-    CompletableFuture<Result<T>> start(CompletableFuture<String> token) {
+    CompletableFuture<Result<T>> start() {
         Problem flaw = request.flaw().orElse(null);
         if (flaw != null) {
             return CompletableFuture.completedFuture(Result.failed(Outcome.REFUSED, flaw));
         }
-        loop.execute(() -> begin(token));
+        loop.execute(this::begin);
         result.whenComplete((ended, cancelled) -> {
             if (cancelled != null) {
                 loop.execute(() -> awaited.cancel(false));
@@ -69,7 +71,7 @@ final class Attempts<T> {
         return result;
     }
 
-    private void begin(CompletableFuture<String> token) {
+    private void begin() {
         Home.Start start = gateways.connections.start(identity());
         intention = new Intention(
                 request.write(),
@@ -82,7 +84,7 @@ final class Attempts<T> {
         if (start.repeat()) {
             intention.repeats();
         }
-        attempt(token);
+        attempt(tokens.first);
     }
 
     private int identity() {
@@ -228,10 +230,7 @@ final class Attempts<T> {
     }
 
     private CompletableFuture<String> nextToken() {
-        return unusedToken != null
-                ? unusedToken
-                : CompletableFuture.supplyAsync(gateways.settings.token(), OwnThreads.WORKERS)
-                        .whenCompleteAsync((token, failure) -> {}, loop);
+        return unusedToken != null ? unusedToken : tokens.renew(loop);
     }
 
     private void noAnswer(String why) {

@@ -1,13 +1,20 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.client.Messages.Problem;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A request that is ready to be sent. It is thread-safe, and nothing is sent until you ask. */
 public class Call<T> {
+    private static final Problem OTHER_ACCOUNT =
+            new Problem(0, "other_account", "not sent: this write has gone out with another account's token", null);
+
     final Gateways gateways;
     final Request<T> request;
+
+    private final KeyOwner owner = new KeyOwner();
 
     /** The sends that have begun and have not ended in a refusal. */
     private final AtomicInteger unrefused = new AtomicInteger();
@@ -24,11 +31,12 @@ public class Call<T> {
      * <p>A refusal is reported as {@link Outcome#UNKNOWN} if another send of this object may have taken effect.
      */
     public CompletableFuture<Result<T>> sendAsync() {
+        long startedAt = System.nanoTime();
         if (!request.write()) {
-            return sendSince(System.nanoTime(), callersToken());
+            return start(request, startedAt, new Tokens(gateways.settings));
         }
         unrefused.incrementAndGet();
-        CompletableFuture<Result<T>> sent = sendSince(System.nanoTime(), callersToken());
+        CompletableFuture<Result<T>> sent = start(request, startedAt, new Tokens(gateways.settings));
         return cancelling(sent, sent.thenApply(this::withOtherSends));
     }
 
@@ -44,14 +52,17 @@ public class Call<T> {
                 : result;
     }
 
-    /** The patience counts from {@code startedAt}. */
-    final CompletableFuture<Result<T>> sendSince(long startedAt, CompletableFuture<String> token) {
-        return new Attempts<>(gateways, request, startedAt).start(token);
-    }
-
-    /** Asks on the caller's thread, whose context the supplier may need. */
-    final CompletableFuture<String> callersToken() {
-        return CompletableFuture.supplyAsync(gateways.settings.token(), Runnable::run);
+    /** Sends this call's request, or the one that closes its key. The patience counts from {@code startedAt}. */
+    final <V> CompletableFuture<Result<V>> start(Request<V> what, long startedAt, Tokens tokens) {
+        Optional<Bearer> bearer = what.write() ? tokens.bearer() : Optional.empty();
+        if (!bearer.map(owner::admit).orElse(true)) {
+            return CompletableFuture.completedFuture(Result.failed(Outcome.REFUSED, OTHER_ACCOUNT));
+        }
+        CompletableFuture<Result<V>> sent = new Attempts<>(gateways, what, tokens, startedAt).start();
+        return cancelling(sent, sent.thenApply(result -> {
+            bearer.ifPresent(sender -> owner.ended(sender, result));
+            return result;
+        }));
     }
 
     /** {@link #sendAsync}, and waits. */

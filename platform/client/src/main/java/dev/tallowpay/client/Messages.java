@@ -155,7 +155,8 @@ public final class Messages {
      *
      * @param status 0 if there was no answer
      * @param code the API's name for the problem; {@code no_answer} if there was none, {@code
-     *     unreadable_answer} if it was not the API's, and {@code no_token} if the token supplier threw
+     *     unreadable_answer} if it was not the API's, {@code no_token} if the token supplier threw, and {@code
+     *     other_account} if it gave a token of another account than before
      * @param detail for people; empty if a proxy gave none
      * @param total for {@code total_differs}, the total at the prices of that moment
      */

@@ -1,5 +1,6 @@
 package dev.tallowpay.client;
 
+import dev.tallowpay.client.Messages.KeyState;
 import dev.tallowpay.client.Messages.Problem;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ record Request<T>(
         @Nullable String key,
         String body,
         Class<T> answer) {
+    static Request<KeyState> toClose(String key) {
+        return new Request<>("POST", Target.ofKey("/v1/keys/%s/close", key), true, null, "", KeyState.class);
+    }
+
     /** Why it must not be sent. */
     Optional<Problem> flaw() {
         return target.flaw()

@@ -200,13 +200,7 @@ public final class TallowpayClient {
      * close: after {@link Outcome#UNKNOWN} the key may be closed, so close it again.
      */
     public Call<KeyState> closeKey(String key) {
-        return closeKey(gateways, key);
-    }
-
-    static Call<KeyState> closeKey(Gateways gateways, String key) {
-        return new Call<>(
-                gateways,
-                new Request<>("POST", Target.ofKey("/v1/keys/%s/close", key), true, null, "", KeyState.class));
+        return new Call<>(gateways, Request.toClose(key));
     }
 
     private static Target productAt(String sku) {

@@ -47,9 +47,9 @@ public final class Write<T> extends Call<T> {
             return sendAsync();
         }
         long startedAt = System.nanoTime();
-        CompletableFuture<String> token = callersToken();
-        var closing = TallowpayClient.closeKey(gateways, key()).sendSince(startedAt, token);
-        var nextStep = closing.thenApply(closed -> afterClose(closed, startedAt, token));
+        var tokens = new Tokens(gateways.settings);
+        var closing = start(Request.toClose(key()), startedAt, tokens);
+        var nextStep = closing.thenApply(closed -> afterClose(closed, startedAt, tokens));
         CompletableFuture<Result<T>> result = nextStep.thenCompose(step -> step);
         nextStep.thenAccept(step -> cancelling(step, result));
         return cancelling(closing, result);
@@ -60,8 +60,7 @@ public final class Write<T> extends Call<T> {
         return await(closeAsync());
     }
 
-    private CompletableFuture<Result<T>> afterClose(
-            Result<KeyState> closed, long startedAt, CompletableFuture<String> token) {
+    private CompletableFuture<Result<T>> afterClose(Result<KeyState> closed, long startedAt, Tokens tokens) {
         if (closed.value().isEmpty()) {
             return CompletableFuture.completedFuture(
                     Result.failed(Outcome.UNKNOWN, closed.problem().orElseThrow()));
@@ -71,7 +70,7 @@ public final class Write<T> extends Call<T> {
                     Outcome.NOT_APPLIED, new Problem(410, "key_closed", "the key is settled without effect", null)));
         }
         // The key is settled, so this can only be a replay.
-        CompletableFuture<Result<T>> sent = sendSince(startedAt, token);
+        CompletableFuture<Result<T>> sent = start(request, startedAt, tokens);
         return cancelling(
                 sent,
                 sent.thenApply(replay -> replay.problem()

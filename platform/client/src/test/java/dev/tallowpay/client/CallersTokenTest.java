@@ -61,7 +61,7 @@ class CallersTokenTest {
     }
 
     @Test
-    void theThreadsThatAskForRetriesInheritNobodys() {
+    void theThreadsThatRunCallbacksInheritNobodys() {
         SIGNED_IN.set("ann");
         int moreThanAreIdle = Thread.getAllStackTraces().size();
         var together = new Phaser(moreThanAreIdle);

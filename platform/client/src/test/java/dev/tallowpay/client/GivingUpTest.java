@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.client.Messages.Basket;
 import dev.tallowpay.client.Messages.Item;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -17,6 +22,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GivingUpTest {
     private static final Basket BASKET = new Basket("m1", List.of(new Item("a", 2)));
+    private static final String BOOKED =
+            answer(503, "{\"code\":\"stalled\"}", "Outcome: refused", "Retry-After-Ms: 1", "Retry-Ticket: t");
     private static final String PAID =
             answer(201, "{\"order_id\":\"o\",\"total\":1,\"request_id\":\"r\"}", "Outcome: applied");
 
@@ -48,9 +55,92 @@ class GivingUpTest {
         }
     }
 
+    @Test
+    void aSupplierThatWaitsIsInterruptedWhenThePatienceEnds() throws Exception {
+        try (var gateway = new ScriptedGateway()) {
+            var interrupted = new CompletableFuture<Boolean>();
+            var settings = ClientSettings.of(List.of(gateway.url()), () -> awaitProvider(interrupted));
+
+            var result = new TallowpayClient(settings.withPatience(Duration.ofMillis(50)))
+                    .checkout(BASKET, 1)
+                    .send();
+
+            assertThat(interrupted).isCompletedWithValue(true);
+            assertThat(Thread.interrupted()).isFalse();
+            assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(result.problem().orElseThrow().code()).isEqualTo("no_token");
+        }
+    }
+
+    @Test
+    void soIsThatOfARetryWhenItsCallEnds() throws Exception {
+        try (var gateway = new ScriptedGateway(BOOKED)) {
+            var asked = new CountDownLatch(1);
+            var interrupted = new CompletableFuture<Boolean>();
+            var call = clientWhoseRetriesAsk(gateway, () -> {
+                        asked.countDown();
+                        return awaitProvider(interrupted);
+                    })
+                    .checkout(BASKET, 1)
+                    .sendAsync();
+            asked.await();
+
+            call.cancel(true);
+
+            assertThat(interrupted.get()).isTrue();
+        }
+    }
+
+    @Test
+    void onceSixtyFourSuppliersHangARetryGoesWithTheTokenThatItHas() throws Exception {
+        var provider = new CompletableFuture<String>();
+        var hung = new Semaphore(0);
+        var threads = new CopyOnWriteArrayList<Thread>();
+        String[] script = Collections.nCopies(66, BOOKED).toArray(String[]::new);
+        script[65] = PAID;
+        try (var gateway = new ScriptedGateway(script)) {
+            TallowpayClient client = clientWhoseRetriesAsk(gateway, () -> {
+                threads.add(Thread.currentThread());
+                hung.release();
+                return provider.join();
+            });
+            for (int i = 0; i < 64; i++) {
+                var call = client.checkout(BASKET, 1).sendAsync();
+                hung.acquire();
+                call.cancel(true);
+            }
+
+            assertThat(client.checkout(BASKET, 1).send().outcome()).isEqualTo(Outcome.APPLIED);
+            assertThat(threads).hasSize(64);
+        } finally {
+            provider.complete("token");
+        }
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    private static TallowpayClient clientWhoseRetriesAsk(ScriptedGateway gateway, Supplier<String> provider) {
+        Thread caller = Thread.currentThread();
+        return new TallowpayClient(ClientSettings.of(
+                List.of(gateway.url()), () -> Thread.currentThread().equals(caller) ? "token" : provider.get()));
+    }
+
+    private static String awaitProvider(CompletableFuture<Boolean> interrupted) {
+        try {
+            Thread.sleep(20_000);
+            interrupted.complete(false);
+            return "token";
+        } catch (InterruptedException e) {
+            interrupted.complete(true);
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** Expected to fail: see journal/bugs/clients-slow-token-outlasts-patience.md. It passes for as long as the bug shows. */
     @Test
-    void aSlowFirstTokenStillHoldsItsCallerPastThePatience() throws Exception {
+    void aSupplierThatIgnoresInterruptsStillHoldsItsCallerPastThePatience() throws Exception {
         var token = new CompletableFuture<String>();
         try (var gateway = new ScriptedGateway()) {
             var settings = ClientSettings.of(

@@ -60,6 +60,7 @@ final class FaultCosts {
                 fault.startUs() / 1e6,
                 fault.endUs() == Faults.FOREVER ? null : fault.endUs() / 1e6,
                 back.seconds(),
+                back.secondsSince(fault),
                 Goodput.latest(cohorts, fault).seconds(),
                 Goodput.latest(firstAttempts, fault).seconds(),
                 Goodput.latest(quickCheckouts, fault).seconds(),

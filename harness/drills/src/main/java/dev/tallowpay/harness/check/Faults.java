@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every machine's spells of faults on one timeline, in order of their starts. */
 record Faults(List<Spell> spells) {
@@ -34,6 +35,7 @@ record Faults(List<Spell> spells) {
             long startUs,
             long endUs,
             List<Integer> gateways,
+            @Nullable List<Integer> storeGroups,
             double silentShare,
             ClientLink clientLink) {
         boolean covers(long atUs) {
@@ -57,6 +59,7 @@ record Faults(List<Spell> spells) {
                     startUs,
                     Math.max(endUs, later.endUs),
                     union(gateways, later.gateways),
+                    storeGroups == null || later.storeGroups == null ? null : union(storeGroups, later.storeGroups),
                     silentShare,
                     clientLink);
         }
@@ -93,8 +96,14 @@ record Faults(List<Spell> spells) {
                 RunRecord.micros(fault.startS()),
                 end == null ? FOREVER : RunRecord.micros(end),
                 fault.gateways(),
+                fault.storeGroups(),
                 fault.silentShare(),
                 fault.clientLink());
+    }
+
+    /** Whether owners may have changed their store group since the run began. */
+    boolean moveOwners() {
+        return spells.stream().anyMatch(spell -> spell.kind().equals(FaultKind.APPLY.label()));
     }
 
     long firstStartUs() {

@@ -18,12 +18,15 @@ final class Goodput {
     private static final long WINDOW_US = WINDOW * Timeline.STEP_US;
     private static final int HOLD = 10 * Timeline.STEPS_PER_S;
 
+    /** Goodput that another fault ends sooner than this was not shown to be back. */
+    private static final long SHORTEST_HOLD_US = 3 * WINDOW_US;
+
     /**
      * How a recovery went.
      *
      * @param atUs the start of the windows that held; if not {@code seen}, the earliest that it could still be
      * @param tookUs from the episode's end until then
-     * @param seen whether they were seen to hold for 10 s, or until the next fault began
+     * @param seen whether they were seen to hold for 10 s, or for 3 s and until the next fault began
      */
     record Return(long atUs, long tookUs, boolean seen) {
         boolean inTime() {
@@ -34,6 +37,12 @@ final class Goodput {
         @Nullable
         Double seconds() {
             return seen ? tookUs / 1e6 : null;
+        }
+
+        /** The same from one fault's own end, though its episode went on. */
+        @Nullable
+        Double secondsSince(Spell fault) {
+            return seen ? (atUs - fault.overUs()) / 1e6 : null;
         }
     }
 
@@ -81,7 +90,7 @@ final class Goodput {
     /** A fault joins the episode before it if goodput was not yet back, and still had time to be. */
     private boolean joins(Spell next, long overUs, Return back) {
         return next.startUs() < overUs + LIMIT_US
-                && next.startUs() < back.atUs() + WINDOW_US
+                && next.startUs() < back.atUs() + SHORTEST_HOLD_US
                 && !ridesOutALongFault(next.startUs(), overUs);
     }
 
@@ -106,11 +115,11 @@ final class Goodput {
         }
     }
 
-    /** Whether a fault began after this step's window, and before the end of the first window that was not good. */
+    /** Whether a fault began after the shortest hold from this step, and before the end of the first window that was not good. */
     private boolean holdsUntilAnotherFault(int step) {
-        long firstEndUs = step * Timeline.STEP_US + WINDOW_US;
-        long badEndUs = firstEndUs + streak[step] * Timeline.STEP_US;
-        return faults.spells().stream().anyMatch(later -> later.startUs() >= firstEndUs && later.startUs() < badEndUs);
+        long heldUs = step * Timeline.STEP_US + SHORTEST_HOLD_US;
+        long badEndUs = (step + streak[step]) * Timeline.STEP_US + WINDOW_US;
+        return faults.spells().stream().anyMatch(later -> later.startUs() >= heldUs && later.startUs() < badEndUs);
     }
 
     /** Null if no window had arrivals. */

@@ -35,7 +35,7 @@ final class Recovery {
         List<Return> returns =
                 faults.stream().map(fault -> Goodput.latest(goodputs, fault)).toList();
         List<Refusals> refusals = IntStream.range(0, faults.size())
-                .mapToObj(i -> new Refusals(faults.get(i), returns.get(i).atUs()))
+                .mapToObj(i -> new Refusals(run, faults.get(i), returns.get(i).atUs()))
                 .toList();
         Refusals.gather(run, delays, refusals);
         if (goodputs.isEmpty()) {

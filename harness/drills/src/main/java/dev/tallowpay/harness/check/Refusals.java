@@ -9,6 +9,7 @@ import dev.tallowpay.harness.history.HistoryReader;
 import dev.tallowpay.harness.history.HistoryText;
 import dev.tallowpay.harness.history.HistoryWriter.Section;
 import dev.tallowpay.harness.history.LoadLog;
+import dev.tallowpay.harness.history.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The refusals of the attempts that were under way at any time from a fault's start until recovery. */
 final class Refusals {
@@ -27,6 +30,11 @@ final class Refusals {
 
     private final Spell fault;
     private final long toUs;
+    private final StoreGroups groups;
+
+    /** Null if the fault can have held up any owner. */
+    private final @Nullable List<Integer> faultyGroups;
+
     private final Latencies latencies = new Latencies();
     private final Map<String, Map<String, Long>> slowBy = new LinkedHashMap<>();
     private long expiredWaiters;
@@ -35,9 +43,11 @@ final class Refusals {
     private long slowestUs;
     private List<String> slowest = List.of();
 
-    Refusals(Spell fault, long toUs) {
+    Refusals(RunRecord run, Spell fault, long toUs) {
         this.fault = fault;
         this.toUs = toUs;
+        groups = new StoreGroups(run);
+        faultyGroups = run.faults().moveOwners() ? null : fault.storeGroups();
     }
 
     /** Takes a pass of its own, because when recovery came is known only after the first. */
@@ -87,8 +97,20 @@ final class Refusals {
     /** Whether it began to wait while the fault could still have been a short one, and waited its deadline out. */
     private boolean expiredInLongFault(Story story, Attempt attempt) {
         return fault.isLong()
+                && onTheFaultyPath(story, attempt)
                 && story.leftUs(attempt) < fault.startUs() + Faults.SHORT_US
                 && attempt.getTookUs() >= EXPIRED_SHARE * attempt.getBudgetMs() * 1_000;
+    }
+
+    private boolean onTheFaultyPath(Story story, Attempt attempt) {
+        if (fault.gateways().size() == fault.nodes().size()) {
+            return fault.gateways().contains(attempt.getGateway());
+        }
+        return faultyGroups == null
+                || IntStream.of(story.request.getShopper(), story.request.getCounterpart())
+                        .filter(owner -> owner != Names.NOBODY)
+                        .mapToObj(groups::of)
+                        .anyMatch(faultyGroups::contains);
     }
 
     long expiredWaiters() {

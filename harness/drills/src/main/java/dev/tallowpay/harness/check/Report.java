@@ -83,7 +83,8 @@ public record Report(
      *
      * @param endS null if the fault is permanent
      * @param recoveryS the later of the recoveries of all traffic and of checkouts; null if it never came
-     * @param recovery999S until 99.9% of new checkouts are good at once, in every store group and population
+     * @param ownRecoveryS as {@code recoveryS}, from this fault's end even if another followed
+     * @param recovery999S until 99.9% of new reads are good at once, and of checkouts in every store group and population
      * @param firstAttemptRecoveryS as {@code recoveryS}, without answers to retries
      * @param latencyRecoveryS until 95% of new checkouts stay under 250 ms
      * @param checkoutsFinishedShare of the checkouts that began during the fault; null if none did
@@ -102,6 +103,7 @@ public record Report(
             double startS,
             @Nullable Double endS,
             @Nullable Double recoveryS,
+            @Nullable Double ownRecoveryS,
             @JsonProperty("recovery_999_s") @Nullable Double recovery999S,
             @Nullable Double firstAttemptRecoveryS,
             @Nullable Double latencyRecoveryS,

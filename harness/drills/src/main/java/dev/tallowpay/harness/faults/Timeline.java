@@ -135,6 +135,7 @@ public final class Timeline {
             default -> 0;
         };
         List<String> names = nodes.stream().map(Slot::name).toList();
+        List<Integer> groups = nodes.stream().map(Slot::group).distinct().toList();
         return new DrillLog.Fault(
                 plan.id(),
                 plan.kind().label(),
@@ -142,6 +143,7 @@ public final class Timeline {
                 startS,
                 endS,
                 gateways,
+                groups.isEmpty() || groups.contains(Slot.NO_GROUP) ? null : groups,
                 silentShare,
                 !plan.delaysClients() ? ClientLink.SOUND : plan.external() ? ClientLink.UNTIMED : ClientLink.TIMED);
     }

@@ -36,6 +36,7 @@ public record DrillLog(
      *
      * @param endS when it was undone or the process launched; null if it is permanent
      * @param gateways the gateways that it hit, by their position in the generator's list
+     * @param storeGroups the groups of its nodes; null unless all of them are known to be store replicas
      * @param silentShare the share of its time in which they were frozen, dead or cut off from clients
      * @param clientLink whether it drops, delays or holds their clients' traffic
      */
@@ -46,6 +47,7 @@ public record DrillLog(
             double startS,
             @Nullable Double endS,
             List<Integer> gateways,
+            @Nullable List<Integer> storeGroups,
             double silentShare,
             ClientLink clientLink) {}
 

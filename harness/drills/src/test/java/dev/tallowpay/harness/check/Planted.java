@@ -167,7 +167,13 @@ final class Planted {
     }
 
     void fault(String id, double startS, double endS) {
-        faults.add(new DrillLog.Fault(id, "freeze", List.of("ledger-0"), startS, endS, List.of(), 1, ClientLink.SOUND));
+        faults.add(new DrillLog.Fault(
+                id, "freeze", List.of("ledger-0"), startS, endS, List.of(), null, 1, ClientLink.SOUND));
+    }
+
+    void groupFault(int group, double startS, double endS) {
+        faults.add(new DrillLog.Fault(
+                "group", "freeze", List.of("store-0"), startS, endS, List.of(), List.of(group), 1, ClientLink.SOUND));
     }
 
     /** Puts a fault of the first gateway in place of the first fault. */
@@ -182,6 +188,7 @@ final class Planted {
                         old.startS(),
                         old.endS(),
                         List.of(0),
+                        null,
                         silentShare,
                         clientLink));
     }

@@ -173,6 +173,7 @@ class TimedRunTest {
         run.fault("second", 19, 20);
         Report report = play(40, outageUntil(30));
         assertThat(report.faults()).extracting(FaultResult::recoveryS).containsExactly(9.9, 9.9);
+        assertThat(report.faults()).extracting(FaultResult::ownRecoveryS).containsExactly(20.9, 9.9);
         assertThat(report.verdict()).isEqualTo(Verdict.PASS);
     }
 
@@ -215,6 +216,40 @@ class TimedRunTest {
         });
         assertThat(report.verdict()).isEqualTo(verdict);
         assertThat(report.faults().getFirst().expiredWaiters()).isEqualTo(apart);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, PASS, 500", "1, FAIL, 0"})
+    void waitersWhoExpireOnAHealthyGroupAreSlowRefusals(int groupsFromAnns, Verdict verdict, long apart)
+            throws IOException {
+        run.storeGroups = 2;
+        run.faults.clear();
+        run.groupFault((new Placement(2).shardOf(Names.subject(Planted.ANN)) + groupsFromAnns) % 2, 5, 45);
+        Report report = play(56, atS -> {
+            if (atS >= 14 && atS < 15) {
+                run.checkout(atS, refused().setBudgetMs(30_000).setTookUs(RunRecord.micros(29.9)));
+            } else {
+                outageUntil(45).accept(atS);
+            }
+        });
+        assertThat(report.verdict()).isEqualTo(verdict);
+        assertThat(report.faults().getFirst().expiredWaiters()).isEqualTo(apart);
+    }
+
+    @Test
+    void oneGoodSecondBeforeTheNextFaultIsNoRecovery() throws IOException {
+        run.fault("second", 25, 27);
+        Report report = play(40, atS -> outageUntil(atS < 25 ? 24 : 27).accept(atS));
+        assertThat(Planted.evidence(report)).contains("stall: goodput was not back");
+        assertThat(report.verdict()).isEqualTo(Verdict.FAIL);
+    }
+
+    @Test
+    void readsThatStillFailSetTheTimeToNearlyAll() throws IOException {
+        IntStream.range(9, 20)
+                .forEach(atS -> run.request(
+                        Kind.BALANCE, atS, 0, Planted.answer(503, Said.NOTHING).setHintMs(1_000)));
+        assertThat(play(35, outageUntil(9)).faults().getFirst().recovery999S()).isCloseTo(10.1, within(1e-9));
     }
 
     @Test

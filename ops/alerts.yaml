@@ -1,4 +1,5 @@
-# A blip must not page anybody: each rule waits longer than a 10 s fault and its 15 s of recovery.
+# A blip must not page anybody: a rule about a passing fault waits longer than 10 s and its 15 s of recovery.
+# Those without `for` report damage, lost history or a failed archive read at once, or have their wait in the threshold.
 # docs/operations.md has a runbook entry for every alert.
 groups:
   - name: tallowpay-signals

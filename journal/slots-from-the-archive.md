@@ -29,10 +29,9 @@ A failed call, a wrong object or a gap ends the command with the slots closed, a
 The lost log may have a credit whose receipt never reached its sender. The sender delivers it again after the acceptance. So each link records how far it stood then (`resumed_after`), and a slot is taken from just before its first later credit.
 A base that has such a credit is passed over, and the one before it is replayed further. The slot's keys after that point are given up, and the command names the time.
 
-## Still open
+## Later
 
-Slots that the old copy holds are not sought, so their lost writes are given up even if the archive has them.
-`StrandedSlotsTest.expectedToFailLostWritesInSlotsThatNeverMovedComeBackFromTheArchive` shows it.
+Slots that the old copy holds were not sought, so their lost writes were given up. The whole group now [goes to the end of its archived log](catching-up-from-the-archive.md) first, and this search is for the slots that it lacks even then.
 
 ## Cost
 

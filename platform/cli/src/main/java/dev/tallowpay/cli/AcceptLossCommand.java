@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "accept-loss",
-        description = "Lets a store group that has lost history take writes again, and books the loss.")
+        description = "Brings back what the archive has of a group's lost history, and books the rest as lost.")
 final class AcceptLossCommand implements Callable<Integer> {
     @Mixin
     private ClusterDir dir = new ClusterDir();
@@ -21,7 +21,7 @@ final class AcceptLossCommand implements Callable<Integer> {
 
     @Option(
             names = "--give-up",
-            description = "Opens lost slots older, or empty, where their last copy cannot be found or read.")
+            description = "Goes on without the copies of lost writes that cannot be found, read or used.")
     private boolean giveUp;
 
     @Override

@@ -12,6 +12,7 @@ import dev.tallowpay.rpc.Node;
 import dev.tallowpay.rpc.Role;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.archive.SegmentArchive;
+import dev.tallowpay.store.backup.ArchivedTail;
 import dev.tallowpay.store.folder.DamagedFolderException;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.ForeignFolderException;
@@ -25,8 +26,10 @@ import dev.tallowpay.store.state.OtherShardException;
 import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +41,21 @@ public final class StoreRole implements Role {
 
     private static final System.Logger LOG = System.getLogger(StoreRole.class.getName());
 
-    private final Node node;
+    private final ReusableNode node;
     private final GroupView group;
     private final DataFolder folder;
     private final StoreSettings settings;
-    private final Role role;
+    private final ArchiveCatchUp role;
     private @Nullable Replica replica;
     private @Nullable FolderLock lock;
 
     private StoreRole(Node node, GroupView group, StoreSettings settings) {
-        this.node = node;
+        this.node = new ReusableNode(node);
         this.group = group;
         this.settings = settings;
         folder = new DataFolder(settings.dataDir(), group.seat());
-        role = PendingStart.of(node.loop(), this::start);
+        role = new ArchiveCatchUp(
+                node.loop(), folder, () -> PendingStart.of(node.loop(), this::start), this::release, this::comparer);
     }
 
     /**
@@ -69,7 +73,19 @@ public final class StoreRole implements Role {
 
     /** Empty while the disk does not let it start, and if it has refused its folder. */
     public Optional<StoreReplica> replica() {
-        return Optional.ofNullable(replica).map(Replica::controlled);
+        return Optional.ofNullable(replica).filter(_ -> !role.isHalted()).map(Replica::controlled);
+    }
+
+    private Optional<ArchiveCatchUp.Comparer> comparer() {
+        int founding = node.roster().slots().foundingShards();
+        List<Integer> voters = group.voters();
+        return Optional.ofNullable(replica).map(running -> (lastWrite, asFarAsReadable, scratch, checkpoint) -> {
+            try (var archive = new SegmentArchive(folder, group::archive, new PrometheusRegistry())) {
+                running.checkpoint(StateFiles.live(scratch));
+                return new ArchivedTail(archive.store(), folder.seat(), founding, lastWrite, voters, asFarAsReadable)
+                        .compare(scratch, checkpoint);
+            }
+        });
     }
 
     @Override
@@ -90,16 +106,26 @@ public final class StoreRole implements Role {
     @Override
     public void stop(Runnable stopped) {
         role.stop(() -> {
-            if (lock != null) {
-                lock.close();
-                lock = null;
-            }
+            unlock();
             stopped.run();
         });
     }
 
+    private void release() {
+        unlock();
+        node.vacate();
+    }
+
+    private void unlock() {
+        if (lock != null) {
+            lock.close();
+            lock = null;
+        }
+    }
+
     /** A replica keeps the lock until it has stopped. */
     private Role start() throws IOException {
+        replica = null;
         Folders.create(folder.dir());
         try {
             FolderLock taken = lock(folder);

@@ -10,13 +10,16 @@ import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.cluster.change.Reshaping;
 import dev.tallowpay.cluster.cut.ArchiveCut;
 import dev.tallowpay.cluster.layout.Slot;
+import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.store.api.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -138,7 +141,7 @@ class StrandedSlotsTest extends CommandTest {
                     .contains("lost slots stay closed", "not mounted");
             mount(archive);
             assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).ok())
-                    .contains("2048 of the 4096 slots, on store group 0, come from the archive")
+                    .contains("back from the archive", "none is given up")
                     .doesNotContain("empty");
 
             assertThat(SHOPPERS.stream().filter(shopper -> new Placement(2).shardOf(shopper) == 1))
@@ -150,6 +153,8 @@ class StrandedSlotsTest extends CommandTest {
                                 .allMatch(key -> buy(cluster, shopper, key, merchant, "tea")
                                         .replayed());
                     });
+            checkOut(cluster, "first", true);
+            checkOut(cluster, "second", true);
             checkOut(cluster, "third", false);
             assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
         }
@@ -191,9 +196,8 @@ class StrandedSlotsTest extends CommandTest {
         }
     }
 
-    /** A known issue: see journal/slots-from-the-archive.md. */
     @Test
-    void expectedToFailLostWritesInSlotsThatNeverMovedComeBackFromTheArchive() throws IOException {
+    void lostWritesInSlotsThatNeverMovedComeBackFromTheArchive() throws IOException {
         Path archive = Files.createDirectory(dir.resolve("archive"));
         try (TestCluster cluster =
                 TestCluster.up(dir.resolve("d"), withArchive(1).toString())) {
@@ -207,11 +211,38 @@ class StrandedSlotsTest extends CommandTest {
             putBack(control, control.slots(Tier.STORE));
             assertThatThrownBy(control::up).hasMessageContaining("Store group 0 has lost history");
 
-            tallowpay("accept-loss", "--dir", control.dir(), 0).ok();
+            interruptACatchUp(control);
+            assertThat(tallowpay("accept-loss", "--dir", control.dir(), 0).ok())
+                    .contains("back from the archive", "none is given up");
 
-            long balance = cluster.balance(shopper);
-            assertThatThrownBy(() -> assertThat(balance).isEqualTo(99)).hasMessageContaining("but was: 100L");
+            assertThat(cluster.balance(shopper)).isEqualTo(99);
+            checkOut(cluster, "first", true);
+            checkOut(cluster, "second", false);
+            assertThat(tallowpay("books", "--dir", control.dir()).ok()).contains("The books balance.");
+            control.up();
         }
+    }
+
+    /** One replica has halted for it, and has then crashed. */
+    private static void interruptACatchUp(Cluster control) throws IOException {
+        List<Slot> first = control.slots(Tier.STORE).subList(0, 1);
+        try (ConsoleClient console = new Consoles(control).connect(first.getFirst(), Duration.ofMinutes(1))) {
+            byte[] finding;
+            do {
+                finding = console.ask("catch-up", "prepare");
+            } while (finding.length == 0);
+            console.ask("catch-up", "halt");
+        }
+        control.kill(first);
+        control.start(first);
+        Eventually.until(
+                "it to say so",
+                () -> control.status(first)
+                        .getFirst()
+                        .facts()
+                        .path("role")
+                        .asText()
+                        .equals("halted"));
     }
 
     /** In one step, so that no upload can make a folder in the archive's place. */

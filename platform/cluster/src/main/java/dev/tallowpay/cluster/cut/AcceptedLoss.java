@@ -32,6 +32,7 @@ public final class AcceptedLoss {
     private static final Duration REST = Duration.ofSeconds(1);
     private static final int READINGS = 10;
     private static final int TELLINGS = 10;
+    private static final int LOOKS = 60;
 
     private final Cluster cluster;
     private final Consumer<String> report;
@@ -59,6 +60,14 @@ public final class AcceptedLoss {
         if (!groups.numbers().contains(group)) {
             throw new InputException("there is no store group " + group);
         }
+        if (catchUp(groups, group)) {
+            groups = awaitComparison(group);
+            if (!groups.says(group, LOST)) {
+                report.accept("No witness knows of a later write, so none is given up.");
+                return Files.exists(unbooked);
+            }
+            report.accept("It had made later writes, which the archive lacks. Those are given up.");
+        }
         noteLoss(groups, group);
         if (groups.says(group, LOST) || groups.says(group, UNCOMPARED)) {
             tellLeader(group, groups.says(group, LOST));
@@ -73,6 +82,29 @@ public final class AcceptedLoss {
             stocktaking.run();
         }
         return Files.exists(unbooked);
+    }
+
+    private boolean catchUp(Groups groups, int group) throws IOException {
+        return cluster.topology().archive().isPresent()
+                && (groups.has(group, GroupCatchUp.HALTED) || groups.says(group, LOST))
+                && new GroupCatchUp(cluster, groups, group, giveUp, report).run();
+    }
+
+    /** Until the group knows whether it still lacks anything. */
+    private Groups awaitComparison(int group) throws IOException {
+        for (int look = 0; look < LOOKS; look++) {
+            LockSupport.parkNanos(REST.toNanos());
+            // What a leader says of itself counts only once it has applied its log.
+            if (new Groups(cluster).serves(group)) {
+                Groups groups = new Groups(cluster);
+                if (groups.has(group, "leader") && (groups.says(group, LOST) || !groups.says(group, UNCOMPARED))) {
+                    return groups;
+                }
+            }
+        }
+        throw new IOException(
+                "store group %s has caught up, but has yet to compare its history; start all other groups and a ledger, and run this again if 'status' then shows a loss"
+                        .formatted(group));
     }
 
     private void noteLoss(Groups groups, int group) throws IOException {

@@ -8,6 +8,8 @@ import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.remote.Consoles;
 import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.Nothing;
+import dev.tallowpay.store.api.v4.Query;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -68,7 +70,31 @@ public final class Groups {
     }
 
     boolean allHaveLeaders() {
-        return numbers.stream().allMatch(group -> of(group).anyMatch(replica -> replica.is("leader")));
+        return numbers.stream().allMatch(group -> has(group, "leader"));
+    }
+
+    /** Whether a replica of the group has this role. */
+    boolean has(int group, String role) {
+        return of(group).anyMatch(replica -> replica.is(role));
+    }
+
+    /** Whether its leader answers reads, which one that has just been elected, or is in doubt, does not. */
+    boolean serves(int group) {
+        try {
+            return ask(
+                            group,
+                            "query",
+                            Query.newBuilder()
+                                    .setStanding(Nothing.getDefaultInstance())
+                                    .build())
+                    .hasFindings();
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    List<Slot> replicasOf(int group) {
+        return of(group).map(Replica::slot).toList();
     }
 
     /** Whether the group's leader reports this fact. */

@@ -3,11 +3,9 @@ package dev.tallowpay.store.backup;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.store.api.v4.ObjectRef;
-import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.history.HistoryFiles;
 import dev.tallowpay.store.replica.Entries;
 import dev.tallowpay.store.state.SavedState;
-import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -46,8 +44,7 @@ public final class GroupRestore {
             if (!replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
                 throw new DamagedArchiveException("the log of store group " + objects.group() + " ends before the cut");
             }
-            index = replay.state().checkpoint(checkpoint);
-            LineageFile.extend(StateFiles.live(root), base.index(), replay.openings(), checkpoint);
+            index = replay.checkpoint(checkpoint);
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -8,6 +8,7 @@ import dev.tallowpay.raft.wire.Mark;
 import dev.tallowpay.store.api.Placement;
 import dev.tallowpay.store.api.v4.BaseCheckpoint;
 import dev.tallowpay.store.api.v4.LogChunk;
+import dev.tallowpay.store.folder.LineageFile;
 import dev.tallowpay.store.format.UnknownFormatException;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.replica.Entries;
@@ -28,14 +29,23 @@ final class LogReplay implements AutoCloseable {
     static final MemoryBudget MEMORY = MemoryBudget.forHeap(512 << 20);
 
     private final GroupObjects objects;
+    private final Path root;
+    private final long baseIndex;
     private final RocksStateMachine state;
     private final List<Mark> openings = new ArrayList<>();
 
     /** The state's files stay in {@code root}, which must hold nothing yet. */
     LogReplay(GroupObjects objects, BaseName base, int foundingGroups, Path root) throws IOException {
+        this(objects, base, foundingGroups, root, MEMORY);
+    }
+
+    LogReplay(GroupObjects objects, BaseName base, int foundingGroups, Path root, MemoryBudget memory)
+            throws IOException {
         this.objects = objects;
+        this.root = root;
+        baseIndex = base.index();
         state = RocksStateMachine.unopened(
-                root, new ShardId(objects.group(), new Placement(foundingGroups)), MEMORY, objects::readSegment);
+                root, new ShardId(objects.group(), new Placement(foundingGroups)), memory, objects::readSegment);
         fetchBase(base, Files.createDirectories(StateFiles.live(root)));
         state.reopen();
     }
@@ -44,9 +54,11 @@ final class LogReplay implements AutoCloseable {
         return state;
     }
 
-    /** The marks of the applied entries that opened a term. */
-    List<Mark> openings() {
-        return openings;
+    /** Makes a new folder with the state and its lineage, and returns the index of its last entry. */
+    long checkpoint(Path folder) throws IOException {
+        long index = state.checkpoint(folder);
+        LineageFile.extend(StateFiles.live(root), baseIndex, openings, folder);
+        return index;
     }
 
     /** Applies the entries before the first that passes the test. Returns whether there was such an entry. */

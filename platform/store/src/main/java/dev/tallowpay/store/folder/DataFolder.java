@@ -94,6 +94,10 @@ public record DataFolder(Path dir, Seat seat) {
         LineageFile.write(
                 checkpoint,
                 LineageFile.read(checkpoint).toBuilder().clearMembers().build());
+        takeOver(checkpoint);
+    }
+
+    void takeOver(Path checkpoint) throws IOException {
         Label.ofState(seat).putOn(checkpoint);
         Label.ofLog(seat).putOn(log());
         Folders.create(state());

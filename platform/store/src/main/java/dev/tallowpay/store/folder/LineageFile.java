@@ -3,8 +3,10 @@ package dev.tallowpay.store.folder;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.raft.Forks;
 import dev.tallowpay.raft.Openings;
+import dev.tallowpay.raft.Position;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Mark;
+import dev.tallowpay.raft.wire.Members;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -36,6 +38,16 @@ public final class LineageFile {
                 Openings.through(read(state), index).toBuilder()
                         .addAllOpenings(openings)
                         .build());
+    }
+
+    /** For a checkpoint from which these replicas all start, whoever had a vote when its last entry was written. */
+    public static void nameVoters(Path checkpoint, Position last, List<Integer> voters) throws IOException {
+        Members.Builder members = Members.newBuilder()
+                .setIndex(last.index())
+                .setTerm(last.term())
+                .addAllVoters(voters)
+                .addAllIncumbents(voters);
+        write(checkpoint, read(checkpoint).toBuilder().setMembers(members).build());
     }
 
     /** Of two such files, wherever they are: whether the later history leaves the earlier before that one's last entry. */

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * slept through them would lead on unquestioned. So a replica that has started takes part only in a later term, if
  * the {@link Watermark} shows that terms are forgotten, or if both of a leader's followers were starting at once.
  */
-final class ForgottenTerms {
+public final class ForgottenTerms {
     /** More terms than pass between two writes: days of nothing but elections. */
     private static final long LEAP = 1 << 20;
 
@@ -74,7 +74,7 @@ final class ForgottenTerms {
     }
 
     /** Whether a {@link #leap} lies between writes of these terms. The first write after one accepts all that was lost before it. */
-    static boolean acceptedBetween(long earlierTerm, long laterTerm) {
+    public static boolean acceptedBetween(long earlierTerm, long laterTerm) {
         return laterTerm - earlierTerm >= LEAST_GAP;
     }
 

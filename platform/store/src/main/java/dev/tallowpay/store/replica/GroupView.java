@@ -21,7 +21,7 @@ public final class GroupView {
     private final List<Integer> founders;
     private final Map<Integer, String> names = new HashMap<>();
     private final Node node;
-    private Placement placement = new SeatPlacement(List.of(), Long.MAX_VALUE);
+    private SeatPlacement placement = new SeatPlacement(List.of(), Long.MAX_VALUE);
     private ClusterState view;
     private boolean mayBegin;
     private int tokenFloor;
@@ -71,6 +71,11 @@ public final class GroupView {
 
     List<Integer> founders() {
         return founders;
+    }
+
+    /** Those that the view wants, in rising order. */
+    public List<Integer> voters() {
+        return placement.voters().stream().sorted().toList();
     }
 
     Placement placement() {

@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -284,6 +285,11 @@ public final class Replica implements Role {
     @Override
     public Console console() {
         return comparison.before(console);
+    }
+
+    /** Blocks until the state is in this new folder. Not for the loop. */
+    public void checkpoint(Path folder) throws IOException {
+        applier.checkpoint(folder);
     }
 
     public StoreReplica controlled() {

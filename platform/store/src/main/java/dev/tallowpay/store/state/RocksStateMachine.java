@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class RocksStateMachine implements StateMachine {
     private static final System.Logger LOG = System.getLogger(RocksStateMachine.class.getName());
 
-    private static final MemoryBudget SMALL = MemoryBudget.forHeap(32 << 20);
+    public static final MemoryBudget SMALL = MemoryBudget.forHeap(32 << 20);
 
     /** Everything that a restore replaces. */
     private record Opened(Database database, Arena memory, Shard shard, Flusher flusher, Warmup warmup, Scans scans)

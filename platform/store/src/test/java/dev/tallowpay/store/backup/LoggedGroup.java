@@ -2,6 +2,7 @@ package dev.tallowpay.store.backup;
 
 import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.raft.EntryId;
 import dev.tallowpay.raft.wire.Batch;
 import dev.tallowpay.raft.wire.Entry;
 import dev.tallowpay.raft.wire.Lineage;
@@ -79,6 +80,10 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
 
     void awaitHistory() throws IOException {
         state.history().orElseThrow().awaitChanges();
+    }
+
+    EntryId lastEntry() {
+        return new EntryId(log.size(), term, 0, state.checksumOf(log.size()).orElseThrow());
     }
 
     void dropLog() {

@@ -54,7 +54,7 @@ public final class TallowpayClient {
         return putProduct(new Product(sku, price));
     }
 
-    /** Replaces all of the product. To add to a stock that is being sold, use {@link #changeStock}. */
+    /** Replaces all of the product. While it is being sold, use {@link #changePrice} and {@link #changeStock}. */
     public Write<Price> putProduct(Product product) {
         record Body(
                 long price, @Nullable Long stock, @Nullable Long holdS) {}
@@ -63,6 +63,11 @@ public final class TallowpayClient {
                 productAt(product.sku()),
                 Json.write(new Body(product.price(), product.stock(), product.holdS())),
                 Price.class);
+    }
+
+    /** Leaves the stock and the hold as they are. The product must exist. */
+    public Write<Price> changePrice(String sku, long price) {
+        return write("POST", Target.of("/v1/products/%s/price", sku), Json.write(Map.of("price", price)), Price.class);
     }
 
     public Write<Stock> changeStock(String sku, long change) {

@@ -159,7 +159,7 @@ public record Exchange(
             case BACKLOGGED -> refuse(Cause.UNFAIR);
             case COLD -> {
                 switch (view.operationCase()) {
-                    case REFUND, CAPTURE, VOID_HOLD -> answer(Rejection.Reason.ORDER_NOT_SETTLED);
+                    case REFUND, CAPTURE, VOID_HOLD -> answer(Rejection.Reason.ARCHIVE_UNAVAILABLE);
                     default -> refuse(Cause.UNFAIR);
                 }
             }

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What every tier needs to know about an operation. */
 public final class Requests {
+    /**
+     * The change of stock that goes with a new price. A pricing node of format 4 would end at an operation that it does not know.
+     * It passes this on, and no store takes it, so the attempt is refused.
+     */
+    public static final long NO_CHANGE = Long.MAX_VALUE;
+
     private static final int FINGERPRINT_BYTES = 16;
 
     private Requests() {}

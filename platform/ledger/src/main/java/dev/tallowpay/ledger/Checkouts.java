@@ -8,7 +8,6 @@ import dev.tallowpay.domain.Receipt;
 import dev.tallowpay.domain.RequestView;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.domain.Success;
-import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Reply;
@@ -20,6 +19,8 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Reserve;
@@ -56,13 +57,15 @@ final class Checkouts {
 
     private final Loop loop;
     private final Settlement settlement;
+    private final Shortages shortages;
 
     /** The shoppers' shards at which a second step has failed, and which have not been seen to take a write since. */
     private final BitSet away = new BitSet();
 
-    Checkouts(Loop loop, Settlement settlement) {
+    Checkouts(Loop loop, Settlement settlement, Shortages shortages) {
         this.loop = loop;
         this.settlement = settlement;
+        this.shortages = shortages;
     }
 
     void checkOut(Exchange exchange) {
@@ -135,8 +138,43 @@ final class Checkouts {
         }
     }
 
-    /** A reservation whose answer is lost is found again by the key's next attempt, or else by the {@link ReservationSweep}. */
     private void reserve(Exchange exchange, Paid paid, Span order) {
+        askForUnits(exchange, paid, order, answer -> {
+            if (answer.getRejection().getReason() == Rejection.Reason.STOCK_UNAVAILABLE
+                    && canWait(exchange, Shortages.LONGEST_WAIT)) {
+                awaitUnits(exchange, paid, order, answer.getRejection().getSku());
+            } else {
+                pay(exchange, paid, order, answer);
+            }
+        });
+    }
+
+    private void awaitUnits(Exchange exchange, Paid paid, Span order, String sku) {
+        long units = Trusted.parse(Checkout.parser(), order).getLinesList().stream()
+                .filter(line -> line.getSku().equals(sku))
+                .mapToLong(OrderLine::getQuantity)
+                .sum();
+        shortages.await(Party.MERCHANT.id(paid.merchant).text(), sku, units, end -> {
+            switch (end) {
+                case RETURNED -> askForUnits(exchange, paid, order, answer -> pay(exchange, paid, order, answer));
+                case SOLD ->
+                    exchange.write(
+                            paid,
+                            Write.newBuilder()
+                                    .setDecline(Decline.newBuilder()
+                                            .setReason(Decline.Reason.OUT_OF_STOCK)
+                                            .setSku(sku)));
+                case STILL_RESERVED -> rejectUnlessSettled(exchange, paid);
+            }
+        });
+    }
+
+    private boolean canWait(Exchange exchange, Duration wait) {
+        return exchange.call().context().deadline().remainingNanos(loop.nanos()) >= 2 * wait.toNanos();
+    }
+
+    /** A reservation whose answer is lost is found again by the key's next attempt, or else by the {@link ReservationSweep}. */
+    private static void askForUnits(Exchange exchange, Paid paid, Span order, Consumer<Answer> answered) {
         FieldWriter reserve = exchange.writer()
                 .begin(Request.COMMAND_FIELD_NUMBER)
                 .begin(Command.RESERVE_FIELD_NUMBER)
@@ -152,7 +190,7 @@ final class Checkouts {
                 .ask(
                         paid.merchant,
                         reserve.end().end().finish(),
-                        answer -> pay(exchange, paid, order, Trusted.parse(Answer.parser(), answer)));
+                        answer -> answered.accept(Trusted.parse(Answer.parser(), answer)));
     }
 
     private static void goWithout(Exchange exchange, Paid paid, Reply failure) {
@@ -192,14 +230,13 @@ final class Checkouts {
         through.decide(paid, write);
     }
 
-    /** Otherwise the next buyer after a replay or a decline could be told for good that the units which it had taken are gone. */
+    /** So whoever comes after a replay or a decline finds the units that it had taken on the shelf. */
     private void answerOnceReleased(Exchange exchange, Paid paid, Reply reply) {
         Response response = responseOf(reply);
         if (showsAbsence(reply) || isRejection(response, dev.tallowpay.domain.Rejection.Reason.HISTORY_LOST)) {
             away.set(shoppersShard(exchange));
         }
-        Deadline deadline = exchange.call().context().deadline();
-        if (!releases(response) || deadline.remainingNanos(loop.nanos()) < 2 * LONGEST_WAIT_FOR_RELEASE.toNanos()) {
+        if (!releases(response) || !canWait(exchange, LONGEST_WAIT_FOR_RELEASE)) {
             exchange.done().accept(reply);
             return;
         }

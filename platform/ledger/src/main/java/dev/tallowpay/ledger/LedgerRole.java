@@ -34,7 +34,7 @@ public final class LedgerRole implements Role {
         var store = new Background(node, Flow.SETTLEMENT, openingCredit);
         settlement = new Settlement(node, store);
         ReservationSweep.start(store, routing, settlement::isFirstFor);
-        checkouts = new Checkouts(node.loop(), settlement);
+        checkouts = new Checkouts(node.loop(), settlement, new Shortages(store, routing, settlement));
         credits = new CreditWatch(node.loop(), settlement, completeness);
     }
 

@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.Overdue;
 import dev.tallowpay.store.api.v4.OverdueQuery;
 import dev.tallowpay.store.api.v4.Query;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.function.IntPredicate;
  */
 final class ReservationSweep {
     private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_PAGES = Duration.ofMillis(100);
 
     /** Past the usual deadline. An attempt that is slower still is refused, and its retry reserves again. */
     private static final int OVERDUE_MILLIS = 3_000;
@@ -34,6 +36,7 @@ final class ReservationSweep {
     private final Background store;
     private final Routing routing;
     private final IntPredicate responsibleFor;
+    private final BitSet reading = new BitSet();
 
     /** By the shopper's shard, so that one which is down holds up no other. */
     private final Map<Integer, Lane> lanes = new HashMap<>();
@@ -49,12 +52,33 @@ final class ReservationSweep {
     }
 
     private void sweep() {
-        Query.Builder overdue = Query.newBuilder()
-                .setOverdue(
-                        OverdueQuery.newBuilder().setOlderThanMs(OVERDUE_MILLIS).setLimit(StoreLimits.PAGE_ITEMS));
         store.node().roster().groups().stream()
-                .filter(responsibleFor::test)
-                .forEach(shard -> store.query(shard, overdue, findings -> fence(findings.getOverdue()), _ -> {}));
+                .filter(shard -> responsibleFor.test(shard) && !reading.get(shard))
+                .forEach(shard -> read(shard, 0));
+    }
+
+    /** Those that end meanwhile move others into the part that is skipped. The next sweep finds these. */
+    private void read(int shard, int skip) {
+        reading.set(shard);
+        OverdueQuery.Builder page = OverdueQuery.newBuilder()
+                .setOlderThanMs(OVERDUE_MILLIS)
+                .setSkip(skip)
+                .setLimit(StoreLimits.PAGE_ITEMS);
+        store.query(
+                shard,
+                Query.newBuilder().setOverdue(page),
+                findings -> {
+                    Overdue overdue = findings.getOverdue();
+                    fence(overdue);
+                    if (overdue.getMore()) {
+                        store.node()
+                                .loop()
+                                .after(BETWEEN_PAGES, () -> read(shard, skip + overdue.getReservationsCount()));
+                    } else {
+                        reading.clear(shard);
+                    }
+                },
+                _ -> reading.clear(shard));
     }
 
     private void fence(Overdue overdue) {

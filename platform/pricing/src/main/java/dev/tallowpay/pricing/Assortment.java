@@ -11,6 +11,7 @@ import dev.tallowpay.rpc.Trusted;
 import dev.tallowpay.rpc.wire.FieldReader;
 import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.v4.Applied;
+import dev.tallowpay.store.api.v4.ChangePrice;
 import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Findings;
 import dev.tallowpay.store.api.v4.Product;
@@ -49,6 +50,10 @@ final class Assortment {
 
     static void changeStock(Exchange exchange) {
         StockChange change = exchange.request().getChangeStock();
+        if (change.hasPrice()) {
+            changePrice(exchange, change.getSku(), change.getPrice());
+            return;
+        }
         Success changed = (response, applied) -> response.begin(Response.STOCK_CHANGED_FIELD_NUMBER)
                 .span(Product.SKU_FIELD_NUMBER, Span.of(change.getSku()))
                 .presentInteger(Product.STOCK_FIELD_NUMBER, FieldReader.integerOf(applied, Applied.STOCK_FIELD_NUMBER))
@@ -58,6 +63,15 @@ final class Assortment {
                 Write.newBuilder()
                         .setChangeStock(
                                 ChangeStock.newBuilder().setSku(change.getSku()).setChange(change.getChange())));
+    }
+
+    private static void changePrice(Exchange exchange, String sku, long price) {
+        Span set = Span.of(
+                SetPrice.newBuilder().setSku(sku).setPrice(price).build().toByteArray());
+        exchange.write(
+                (response, _) -> response.presentSpan(Response.PRICE_SET_FIELD_NUMBER, set),
+                Write.newBuilder()
+                        .setChangePrice(ChangePrice.newBuilder().setSku(sku).setPrice(price)));
     }
 
     static void read(Exchange exchange) {

@@ -96,6 +96,8 @@ class OpenApiTest {
         String booking = "{\"merchant\":\"inn\",\"items\":[{\"sku\":\"room\",\"quantity\":1}],\"expected_total\":90,"
                 + "\"reference\":\"<é> \\\"1\\\"\",\"clear_cart\":true}";
         caller.twice(200, seller, "PUT " + room, "put", "{\"price\":90,\"stock\":3,\"hold_s\":600}");
+        caller.twice(200, seller, "PUT /v1/products/lamp", "lamp", "{\"price\":5}");
+        caller.twice(200, seller, "POST /v1/products/lamp/price", "dearer", "{\"price\":6}");
         caller.twice(200, seller, "POST " + room + "/stock", "less", "{\"change\":-1}");
         caller.twice(409, seller, "POST " + room + "/stock", "too few", "{\"change\":-3}");
         caller.twice(200, guest, "PUT /v1/cart/items/inn/room", "line", "{\"quantity\":1}");

@@ -53,6 +53,11 @@ class SmallShopTest {
                         .orElseThrow()
                         .products())
                 .containsExactly(pot);
+        assertThat(merchant.changePrice(pot.sku(), pot.price())
+                        .send()
+                        .orElseThrow()
+                        .price())
+                .isEqualTo(pot.price());
         assertThat(merchant.changeStock(pot.sku(), 2).send().orElseThrow().stock())
                 .isEqualTo(3);
         assertThat(shopper.setCartLine("m", pot.sku(), 2).send().orElseThrow().quantity())

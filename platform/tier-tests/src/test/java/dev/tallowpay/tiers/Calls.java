@@ -15,6 +15,7 @@ import dev.tallowpay.domain.ProductRef;
 import dev.tallowpay.domain.ReadAccount;
 import dev.tallowpay.domain.Refund;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.SetPrice;
 import dev.tallowpay.domain.StockChange;
 import dev.tallowpay.domain.TopUp;
@@ -30,6 +31,12 @@ final class Calls {
     static Request.Builder limit(String merchant, String key, String sku, long price, long stock) {
         return by(merchant, key)
                 .setSetPrice(SetPrice.newBuilder().setSku(sku).setPrice(price).setStock(stock));
+    }
+
+    static Request.Builder changePrice(String merchant, String key, String sku, long price) {
+        Request.Builder request = changeStock(merchant, key, sku, Requests.NO_CHANGE);
+        request.getChangeStockBuilder().setPrice(price);
+        return request;
     }
 
     static Request.Builder changeStock(String merchant, String key, String sku, long change) {

@@ -143,7 +143,7 @@ class PaymentsTest extends Shop {
             }
         };
 
-        assertThat(rejection(refund)).isEqualTo(Rejection.Reason.ORDER_NOT_SETTLED);
+        assertThat(rejection(refund)).isEqualTo(Rejection.Reason.ARCHIVE_UNAVAILABLE);
         shard.handler = healthy;
         assertThat(world.ask(refund).hasRefunded()).isTrue();
     }

@@ -16,6 +16,7 @@ import dev.tallowpay.store.api.v4.Nothing;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Tick;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.requests.RequestHeads;
 import dev.tallowpay.store.state.LogEntry;
 import dev.tallowpay.store.state.PromptHistory;
@@ -42,6 +43,7 @@ final class Shard implements AutoCloseable {
     Shard(VirtualTime time, Path folder, int shard, int shards, Observer served) throws IOException {
         this.time = time;
         state = PromptHistory.openState(folder, shard, shards);
+        state.enterFormat(KnownCommands.NEWEST_FORMAT);
         // As a leader opens its term.
         state.apply(new LogEntry(1, 1, 0, START_MS, List.of()), false);
         host = new Host(time);

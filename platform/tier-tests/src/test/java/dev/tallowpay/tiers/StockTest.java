@@ -2,17 +2,25 @@ package dev.tallowpay.tiers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.domain.Party;
 import dev.tallowpay.domain.Rejection;
 import dev.tallowpay.domain.Request;
+import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.Response;
 import dev.tallowpay.rpc.Call;
 import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.rpc.Service;
+import dev.tallowpay.rpc.Trusted;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decline;
+import dev.tallowpay.store.api.v4.Key;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Query;
 import java.io.IOException;
 import java.time.Duration;
@@ -124,30 +132,124 @@ class StockTest extends Shop {
         place(Calls.checkout(world.subjectOn(1, "shopper:other"), "k", merchant, "pot", 1, 100));
     }
 
-    /** Expected to fail: see journal/bugs/record-replay-takes-last-unit.md. It passes for as long as the bug shows. */
     @Test
-    void aBuyerWhoComesDuringAReplayIsStillDeclined() {
+    void aBuyerWhoComesDuringAStalledReplayKeepsItsKeyOpen() {
+        beginAReplayThatStalls();
+        Request.Builder both = buyAsNeighbour("k", 2);
+
+        assertThat(rejection(both)).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
+        assertThat(decline(buyAsNeighbour("more than could return", 3))).isEqualTo(Decline.Reason.OUT_OF_STOCK);
+        world.shardOf(shopper).thaw();
+        settle();
+        place(both);
+    }
+
+    @Test
+    void aBuyerWhoComesDuringAReplayGetsItsUnit() {
+        beginAReplayThatStalls();
+        world.time.after(Duration.ofMillis(20), world.shardOf(shopper)::thaw);
+
+        place(buyAsNeighbour("k", 2));
+    }
+
+    @Test
+    void buyersDoNotGoOnWaitingForUnitsThatStayReserved() {
+        beginAReplayThatStalls();
+        long began = world.time.elapsedMillis();
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(rejection(buyAsNeighbour("k" + i, 2))).isEqualTo(Rejection.Reason.PRICES_UNAVAILABLE);
+        }
+
+        assertThat(world.time.elapsedMillis() - began).isLessThan(1_000);
+    }
+
+    @Test
+    void thoseOfACrowdWhoFindAllUnitsReservedAreDeclinedInTheirFirstAttemptWithNoFurtherReservation() {
+        assertThat(crowd("k")).filteredOn(Response::hasDecline).hasSize(197);
+        assertThat(world.served(Command.KindCase.RESERVE)).isLessThanOrEqualTo(200);
+    }
+
+    private void beginAReplayThatStalls() {
         place(buy("k", 1));
         settle();
         int reserves = world.served(Command.KindCase.RESERVE);
         world.shardOf(shopper).freeze();
         world.send(0, buy("k", 1), World.BUDGET, _ -> {});
         world.time.runUntil(() -> world.served(Command.KindCase.RESERVE) > reserves);
-
-        assertThat(decline(Calls.checkout(world.subjectOn(1, "shopper:other"), "k", merchant, "pot", 2, 200)))
-                .as("this known issue seems cured: expect no decline")
-                .isEqualTo(Decline.Reason.OUT_OF_STOCK);
     }
 
-    /** Expected to fail: see journal/bugs/record-repricing-oversells.md. It passes for as long as the bug shows. */
-    @Test
-    void aNewPriceAloneStillLiftsTheLimit() {
-        world.ask(Calls.setPrice(merchant, "cheaper", "pot", 50));
+    /** The buyer is on the merchant's shard. */
+    private Request.Builder buyAsNeighbour(String key, int quantity) {
+        return Calls.checkout(world.subjectOn(1, "shopper:other"), key, merchant, "pot", quantity, 100L * quantity);
+    }
 
-        assertThat(world.ask(Calls.checkout(shopper, "k", merchant, "pot", 4, 200))
-                        .hasReceipt())
-                .as("this known issue seems cured: expect out_of_stock")
-                .isTrue();
+    @Test
+    void heldUnitsDoNotComeOnTopOfAStockThatWasSetSince() {
+        Request.Builder held = Calls.limit(merchant, "held", "pot", 100, 3);
+        held.getSetPriceBuilder().setHoldS(5);
+        world.ask(held);
+        place(buy("k", 2));
+        settle();
+
+        world.ask(Calls.limit(merchant, "stop", "pot", 100, 0));
+        world.time.pass(Duration.ofSeconds(10));
+
+        assertThat(world.balance(shopper)).isEqualTo(World.OPENING_CREDIT);
+        assertThat(stock()).isZero();
+    }
+
+    @Test
+    void theReservationsOfADeadShardsShoppersHideNoOthersFromTheSweep() {
+        int hidden = 2 * StoreLimits.PAGE_ITEMS + 1;
+        world.ask(Calls.limit(merchant, "many", "pot", 100, hidden));
+        world.shardOf(shopper).freeze();
+        for (int i = 1; i <= hidden; i++) {
+            Command.Builder command = Command.newBuilder();
+            command.getReserveBuilder()
+                    .setMerchant(Party.MERCHANT.id(merchant))
+                    .setShopper(Party.SHOPPER.id(i == hidden ? world.subjectOn(1, "shopper:other") : shopper))
+                    .setKey(Key.newBuilder().setText(Names.text("k" + i)))
+                    .addLines(OrderLine.newBuilder().setSku("pot").setQuantity(1));
+            world.shards.get(1).command(command);
+        }
+
+        world.time.pass(Duration.ofSeconds(6));
+
+        assertThat(stock()).isOne();
+    }
+
+    @Test
+    void aNewPriceLeavesTheStockAndTheReservedUnitsAsTheyAre() {
+        reserveAllAndLoseTheLedgers(buy("orphan", 3));
+
+        assertThat(world.ask(Calls.changePrice(merchant, "cheaper", "pot", 50))
+                        .getPriceSet()
+                        .getPrice())
+                .isEqualTo(50);
+        world.time.pass(Duration.ofSeconds(5));
+
+        assertThat(decline(Calls.checkout(shopper, "four", merchant, "pot", 4, 200)))
+                .isEqualTo(Decline.Reason.OUT_OF_STOCK);
+        place(Calls.checkout(shopper, "three", merchant, "pot", 3, 150));
+        assertThat(rejection(Calls.changePrice(merchant, "none", "lid", 50)))
+                .isEqualTo(Rejection.Reason.UNKNOWN_PRODUCT);
+    }
+
+    @Test
+    void theStoreTakesNothingOfANewPriceThatPricingDidNotSee() {
+        var unseen = dev.tallowpay.store.api.v4.Request.newBuilder();
+        unseen.getCommandBuilder()
+                .getWriteBuilder()
+                .setOwner(Names.merchant(Party.MERCHANT.id(merchant)))
+                .setKey(Key.newBuilder().setText(Names.text("cheaper")))
+                .setChangeStock(ChangeStock.newBuilder().setSku("pot").setChange(Requests.NO_CHANGE));
+
+        assertThat(Trusted.parse(
+                                Answer.parser(),
+                                world.shards.get(1).serve(unseen.build().toByteArray()))
+                        .getInvalid())
+                .isEqualTo("an amount is out of range");
     }
 
     @Test

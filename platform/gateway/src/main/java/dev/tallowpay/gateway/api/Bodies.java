@@ -20,6 +20,7 @@ import java.util.function.LongConsumer;
 final class Bodies {
     static final Names QUANTITY = new Names("quantity");
     static final Names CHANGE = new Names("change");
+    static final Names PRICE = new Names("price");
     static final Names AMOUNT = new Names("amount");
 
     private static final String BODY = "the body";

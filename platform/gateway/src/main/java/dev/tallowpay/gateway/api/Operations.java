@@ -48,6 +48,11 @@ final class Operations {
                 request.setChangeStock(StockChange.newBuilder()
                         .setSku(target.segment(0))
                         .setChange(Bodies.number(body, Bodies.CHANGE)));
+            case CHANGE_PRICE ->
+                request.setChangeStock(StockChange.newBuilder()
+                        .setSku(target.segment(0))
+                        .setChange(Requests.NO_CHANGE)
+                        .setPrice(Bodies.number(body, Bodies.PRICE)));
             case REFUND -> request.setRefund(JsonReader.parse(body, Bodies::refund));
             case CAPTURE ->
                 request.setCapture(Capture.newBuilder()

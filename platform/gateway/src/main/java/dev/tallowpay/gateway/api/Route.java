@@ -22,6 +22,7 @@ enum Route {
     REMOVE_PRODUCT("DELETE", "/v1/products/{sku}", OperationCase.REMOVE_PRODUCT),
     LIST_PRODUCTS("GET", "/v1/products", OperationCase.LIST_PRODUCTS, "after", "limit"),
     CHANGE_STOCK("POST", "/v1/products/{sku}/stock", OperationCase.CHANGE_STOCK),
+    CHANGE_PRICE("POST", "/v1/products/{sku}/price", OperationCase.CHANGE_STOCK),
     REFUND("POST", "/v1/refunds", OperationCase.REFUND),
     CAPTURE("POST", "/v1/orders/{order_id}/capture", OperationCase.CAPTURE),
     VOID_HOLD("POST", "/v1/orders/{order_id}/void", OperationCase.VOID_HOLD),

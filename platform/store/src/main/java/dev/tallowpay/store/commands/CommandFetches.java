@@ -86,6 +86,7 @@ public record CommandFetches(
                 fetches.add(new Fetch(Fetch.Kind.RECORD, () -> holds.fetch(row)));
             }
             case CHANGE_STOCK -> product(owner, write.getChangeStock().getSku(), fetches);
+            case CHANGE_PRICE -> product(owner, write.getChangePrice().getSku(), fetches);
             case PUT_PRODUCT -> product(owner, write.getPutProduct().getSku(), fetches);
             case REMOVE_PRODUCT -> product(owner, write.getRemoveProduct(), fetches);
             case ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> row(StorageKeys.row(owner, RowKind.EDITS), fetches);

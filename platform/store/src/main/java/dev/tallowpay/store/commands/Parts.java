@@ -40,6 +40,7 @@ public final class Parts {
     public final Shelves shelves;
     public final PublishedChanges published;
     public final Reservations reservations;
+    public final Stock stock;
     public final Recounts recounts;
     public final Recall recall;
     public final Past past;
@@ -54,7 +55,6 @@ public final class Parts {
     final Probes probes;
     final Inbox inbox;
     final Notices notices;
-    final Stock stock;
     final Fences fences;
     final Writes writes;
     final Checkouts checkouts;

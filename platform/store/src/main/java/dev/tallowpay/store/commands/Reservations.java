@@ -72,11 +72,19 @@ public final class Reservations {
         }
     }
 
+    private record Count(Name merchant, long id) implements Comparable<Count> {
+        @Override
+        public int compareTo(Count other) {
+            return id == other.id ? merchant.compareTo(other.merchant) : Long.compare(id, other.id);
+        }
+    }
+
     private final Table table;
     private final GroupRecord.Builder group;
     private final Map<Name, Open> byRow = new LinkedHashMap<>();
     private final Map<Name, Open> byAttempt = new HashMap<>();
     private final Map<Name, Integer> counts = new HashMap<>();
+    private final Map<Count, Long> reservedUnits = new HashMap<>();
     private final Map<Name, Open> unsaved = new LinkedHashMap<>();
 
     /** Call before any entry is applied. */
@@ -99,6 +107,10 @@ public final class Reservations {
 
     public boolean anyOf(byte[] merchant) {
         return counts.containsKey(new Name(merchant));
+    }
+
+    long unitsOf(byte[] merchant, long count) {
+        return reservedUnits.getOrDefault(new Count(new Name(merchant), count), 0L);
     }
 
     boolean haveRoomFor(byte[] merchant) {
@@ -135,6 +147,7 @@ public final class Reservations {
         byRow.put(open.row(), open);
         byAttempt.put(open.attempt(), open);
         counts.merge(open.merchant(), 1, Integer::sum);
+        tally(open.merchant(), record.getUnitsList(), 1);
         unsaved.put(open.row(), open);
     }
 
@@ -150,7 +163,18 @@ public final class Reservations {
         if (unsaved.remove(open.row()) == null) {
             table.delete(row);
         }
-        return open.parse().getUnitsList();
+        List<Units> units = open.parse().getUnitsList();
+        tally(open.merchant(), units, -1);
+        return units;
+    }
+
+    private void tally(Name merchant, List<Units> units, long sign) {
+        for (Units some : units) {
+            reservedUnits.merge(
+                    new Count(merchant, some.getCount()),
+                    sign * some.getQuantity(),
+                    (before, change) -> before + change == 0 ? null : before + change);
+        }
     }
 
     /** The rows of those that have units of a product whose row passes the test, in order. */
@@ -165,30 +189,31 @@ public final class Reservations {
     }
 
     /** Oldest first, of the merchants whose rows pass the test. */
-    public Overdue madeBy(long timeMs, int limit, Predicate<byte[]> merchants) {
+    public Overdue madeBy(long timeMs, long skip, int limit, Predicate<byte[]> merchants) {
         Page<Overdue.Item> page = new Page<>(limit);
         // This is asked once a second and mostly finds none, so it is cheaper than keeping them all in order.
         List<Open> overdue = byRow.values().stream()
-                .filter(open -> open.madeMs() <= timeMs)
+                .filter(open -> open.madeMs() <= timeMs && merchants.test(open.row().bytes))
                 .sorted(Comparator.comparingLong(Open::madeMs).thenComparing(Open::row))
+                .skip(skip)
                 .toList();
         for (Open open : overdue) {
             if (page.isFull()) {
                 break;
             }
-            byte[] row = open.row().bytes;
-            if (merchants.test(row)) {
-                ReservationRecord record = open.parse();
-                Overdue.Item item = Overdue.Item.newBuilder()
-                        .setMerchant(Parties.idOf(row).text())
-                        .setShopper(record.getShopper())
-                        .setKey(record.getKey().getText())
-                        .setReservation(record.getId())
-                        .build();
-                page.add(item, item.getSerializedSize());
-            }
+            ReservationRecord record = open.parse();
+            Overdue.Item item = Overdue.Item.newBuilder()
+                    .setMerchant(Parties.idOf(open.row().bytes).text())
+                    .setShopper(record.getShopper())
+                    .setKey(record.getKey().getText())
+                    .setReservation(record.getId())
+                    .build();
+            page.add(item, item.getSerializedSize());
         }
-        return Overdue.newBuilder().addAllReservations(page.items()).build();
+        return Overdue.newBuilder()
+                .addAllReservations(page.items())
+                .setMore(page.items().size() < overdue.size())
+                .build();
     }
 
     /** Brings the table up to date. */

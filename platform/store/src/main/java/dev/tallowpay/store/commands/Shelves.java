@@ -4,6 +4,7 @@ import dev.tallowpay.rpc.wire.Span;
 import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
+import dev.tallowpay.store.api.v4.ChangePrice;
 import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.MerchantRecord;
@@ -49,12 +50,13 @@ public record Shelves(Rows rows, PublishedChanges published, Step step) {
         return rows.get(ProductRecord.parser(), rowOf(merchant, sku));
     }
 
-    /** A product that stays limited keeps its count, so units that are reserved or held may still come on top. */
+    /** A stock begins a new count, to which no unit returns that is reserved or held by now. Format 4 kept the count. */
     public Answer put(byte[] merchant, Product product) {
         ProductRecord.Builder record = ProductRecord.newBuilder().setProduct(product);
         if (product.hasStock()) {
             ProductRecord before = get(merchant, product.getSku());
-            record.setCount(before.getCount() == 0 ? nextId(merchant) : before.getCount());
+            boolean anew = before.getCount() == 0 || (step.format() >= 5 && before.getDoubt() == 0);
+            record.setCount(anew ? nextId(merchant) : before.getCount());
             if (before.getDoubt() != 0) {
                 // The merchant cannot see the lost sales either, so they will come off this figure too.
                 record.setDoubt(before.getDoubt())
@@ -64,8 +66,21 @@ public record Shelves(Rows rows, PublishedChanges published, Step step) {
                 record.setSetAfter(lastId(merchant));
             }
         }
-        rows.put(rowOf(merchant, product.getSku()), record.build().toByteArray());
-        published.add(offerOf(merchant, product));
+        return offer(merchant, record.build());
+    }
+
+    Answer reprice(byte[] merchant, ChangePrice change) {
+        ProductRecord.Builder record = get(merchant, change.getSku()).toBuilder();
+        if (!record.hasProduct()) {
+            return Answers.unknownProduct(change.getSku());
+        }
+        record.getProductBuilder().setPrice(change.getPrice());
+        return offer(merchant, record.build());
+    }
+
+    private Answer offer(byte[] merchant, ProductRecord record) {
+        rows.put(rowOf(merchant, record.getProduct().getSku()), record.toByteArray());
+        published.add(offerOf(merchant, record.getProduct()));
         return Answers.APPLIED;
     }
 

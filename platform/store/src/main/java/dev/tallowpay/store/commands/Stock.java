@@ -9,6 +9,7 @@ import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.ReservationRecord;
 import dev.tallowpay.store.api.v4.Reserve;
 import dev.tallowpay.store.api.v4.Reserved;
+import dev.tallowpay.store.api.v4.Supply;
 import dev.tallowpay.store.api.v4.Units;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatEntry;
@@ -36,6 +37,7 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
         reserve.getLinesList().forEach(line -> wanted.merge(line.getSku(), line.getQuantity(), Integer::sum));
         List<ProductRecord> limited = new ArrayList<>();
         ReservationRecord.Builder reservation = ReservationRecord.newBuilder();
+        String awaited = null;
         for (Map.Entry<String, Integer> line : wanted.entrySet()) {
             ProductRecord record = shelves.get(merchant, line.getKey());
             if (!record.hasProduct()) {
@@ -46,7 +48,10 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
             }
             if (record.getProduct().hasStock()) {
                 if (record.getProduct().getStock() < line.getValue()) {
-                    return outOfStock(line.getKey());
+                    if (step.format() < 5 || supplyOf(merchant, record).getAtMost() < line.getValue()) {
+                        return outOfStock(line.getKey());
+                    }
+                    awaited = line.getKey();
                 }
                 limited.add(record);
                 reservation.addUnits(Units.newBuilder()
@@ -54,6 +59,12 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
                         .setQuantity(line.getValue())
                         .setCount(record.getCount()));
             }
+        }
+        if (awaited != null) {
+            return Answers.rejected(Rejection.newBuilder()
+                    .setReason(Rejection.Reason.STOCK_UNAVAILABLE)
+                    .setSku(awaited)
+                    .build());
         }
         if (limited.isEmpty()) {
             return reserved(0);
@@ -76,7 +87,21 @@ public record Stock(Shelves shelves, Reservations reservations, Step step) {
         return reserved(id);
     }
 
-    /** A product may have been limited since the reservation was made. That one must then be fenced, and another made. */
+    public Supply supplyOf(byte[] merchant, ProductRecord record) {
+        if (!record.getProduct().hasStock()) {
+            return Supply.newBuilder()
+                    .setFree(Long.MAX_VALUE)
+                    .setAtMost(Long.MAX_VALUE)
+                    .build();
+        }
+        long free = record.getProduct().getStock();
+        return Supply.newBuilder()
+                .setFree(free)
+                .setAtMost(free + Math.max(0, reservations.unitsOf(merchant, record.getCount()) - record.getOwed()))
+                .build();
+    }
+
+    /** A stock may have been set since the reservation was made. That one must then be fenced, and another made. */
     private static boolean covers(ReservationRecord reservation, ProductRecord record) {
         return !record.getProduct().hasStock()
                 || reservation.getUnitsList().stream().anyMatch(units -> units.getCount() == record.getCount());

@@ -91,7 +91,7 @@ public final class Writes {
         } else {
             settled.setApplied(decision.getApplied());
             switch (write.getKindCase()) {
-                case PUT_PRODUCT, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART ->
+                case PUT_PRODUCT, CHANGE_PRICE, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART ->
                     keys.expiring().add(owner, serial, settled.build());
                 case CHANGE_STOCK -> recent.addKey(owner, serial, settled.build());
                 default -> {} // Its entry is the record of its key.
@@ -115,6 +115,7 @@ public final class Writes {
             case VOID_HOLD -> holds.voidHold(party, write.getVoidHold(), order, entry);
             case BOOK_LOSS -> payments.bookLoss(party, write.getBookLoss(), entry);
             case CHANGE_STOCK -> shelves.change(owner, write.getChangeStock());
+            case CHANGE_PRICE -> shelves.reprice(owner, write.getChangePrice());
             case PUT_PRODUCT -> shelves.put(owner, write.getPutProduct());
             case REMOVE_PRODUCT -> shelves.remove(owner, write.getRemoveProduct());
             case ADD_TO_CART -> payments.carts().add(owner, write.getAddToCart());

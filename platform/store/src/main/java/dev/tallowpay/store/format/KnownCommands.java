@@ -24,7 +24,7 @@ public final class KnownCommands {
     public static final int BASE_FORMAT = 4;
 
     /** Any change to commands, stored records, StorageKeys or Placement that older code would misread needs a new one. */
-    public static final int NEWEST_FORMAT = 4;
+    public static final int NEWEST_FORMAT = 5;
 
     /** Each line has a message or enum, and its numbers. A released format never changes. */
     static final String FORMAT_4 = """
@@ -86,7 +86,12 @@ public final class KnownCommands {
             Notice 1 2 3 4 5 6 7
             """;
 
-    public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4));
+    private static final String FORMAT_5 = """
+            Write 20
+            ChangePrice 1 2
+            """;
+
+    public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, 5, FORMAT_5));
 
     private static final int MOST_NUMBERS = 64;
 

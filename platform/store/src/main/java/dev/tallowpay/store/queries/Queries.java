@@ -11,6 +11,7 @@ import dev.tallowpay.store.api.v4.GroupRecordOrBuilder;
 import dev.tallowpay.store.api.v4.GroupStanding;
 import dev.tallowpay.store.api.v4.KeyStatus;
 import dev.tallowpay.store.api.v4.Party;
+import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Progress;
 import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Rejection;
@@ -166,6 +167,13 @@ public final class Queries {
             }
             case CART -> findings.setCart(parts.carts.read(owner));
             case PRODUCTS -> findings.setProducts(products.ofMerchant(owner, query.getProducts()));
+            case SUPPLY -> {
+                ProductRecord product = parts.shelves.get(owner, query.getSupply());
+                if (product.getDoubt() != 0 || parts.links.lostHistory()) {
+                    return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+                }
+                findings.setSupply(parts.stock.supplyOf(owner, product));
+            }
             default -> throw new InvalidRequest("not a query about an owner");
         }
         return Answer.newBuilder().setFindings(findings).build();
@@ -196,6 +204,7 @@ public final class Queries {
                 findings.setOverdue(parts.reservations.madeBy(
                         group.getTimeMs()
                                 - Integer.toUnsignedLong(query.getOverdue().getOlderThanMs()),
+                        Integer.toUnsignedLong(query.getOverdue().getSkip()),
                         query.getOverdue().getLimit(),
                         holdings::isOpen));
             case SEQUENCES ->

@@ -249,7 +249,7 @@ final class Probation implements Service {
                 introduceLastGroup(call);
                 replica.call(call, done);
             }
-            case SHIP_AGAIN, PROGRESS, OVERDUE -> done.accept(NOT_YET);
+            case SHIP_AGAIN, PROGRESS, OVERDUE, SUPPLY -> done.accept(NOT_YET);
             default -> {
                 if (withholdsPrices(call)) {
                     done.accept(LOST);

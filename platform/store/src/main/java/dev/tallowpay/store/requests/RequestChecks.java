@@ -77,6 +77,10 @@ public final class RequestChecks {
                 checkRole(owner.hasMerchant());
                 checkChange(write.getChangeStock().getChange());
             }
+            case CHANGE_PRICE -> {
+                checkRole(owner.hasMerchant());
+                checkAmount(write.getChangePrice().getPrice());
+            }
             case PUT_PRODUCT -> {
                 checkRole(owner.hasMerchant());
                 checkSku(write.getPutProduct().getSkuBytes());

@@ -17,6 +17,11 @@ public final class Step {
         return record.getTimeMs();
     }
 
+    /** The format in force. A command that an earlier one has must do what it did there. */
+    public int format() {
+        return record.getFormat();
+    }
+
     /** It follows no wall clock. */
     public long logTimeMs() {
         return record.getLogTimeMs();

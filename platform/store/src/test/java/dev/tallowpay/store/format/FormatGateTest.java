@@ -105,8 +105,10 @@ class FormatGateTest {
     void everyEarlierBuildStopsAtTheRise() {
         Batch rise = gate.raiseTo(5, Map.of()).build();
 
-        assertThatThrownBy(() -> FormatGate.requireKnown(KnownCommands.OF_THIS_BUILD, 9, rise, List.of()))
-                .hasMessageStartingWith("entry 9 of the log is in format 5, and this build reads formats 1 to 4");
+        assertThatThrownBy(() -> FormatGate.requireKnown(
+                        new KnownCommands(Map.of(4, KnownCommands.FORMAT_4)), 9, rise, List.of()))
+                .hasMessageStartingWith("entry 9 of the log is in format 5, and this build reads formats 1 to "
+                        + KnownCommands.NEWEST_FORMAT);
         assertThat(rise.getCommandsCount()).isOne();
         assertThatThrownBy(() -> Fence.inTime(rise, 0)).isInstanceOf(IndexOutOfBoundsException.class);
     }

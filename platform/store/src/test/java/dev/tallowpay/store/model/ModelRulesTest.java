@@ -10,6 +10,7 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
 import dev.tallowpay.store.api.v4.Capture;
 import dev.tallowpay.store.api.v4.CartLine;
+import dev.tallowpay.store.api.v4.ChangePrice;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.CreditQuery;
 import dev.tallowpay.store.api.v4.Decline;
@@ -84,9 +85,9 @@ class ModelRulesTest {
                 .isEqualTo(reserve(checkout("k", 0)))
                 .isPositive();
         assertThat(cluster.ask(Requests.reserveFor(checkout("other", 0)), clockMs)
-                        .getReserved()
-                        .hasOutOfStock())
-                .isTrue();
+                        .getRejection()
+                        .getReason())
+                .isEqualTo(Rejection.Reason.STOCK_UNAVAILABLE);
     }
 
     @Test
@@ -128,7 +129,8 @@ class ModelRulesTest {
         put(OptionalLong.of(5));
         write(reserved(checkout("first", 60)));
         write(reserved(checkout("second", 60)));
-        put(OptionalLong.of(3));
+        merchantWrites(Write.newBuilder()
+                .setChangePrice(ChangePrice.newBuilder().setSku("tea").setPrice(9)));
         merchantWrites(Write.newBuilder().setVoidHold(Requests.order(ANN, "first")));
         assertThat(stock()).isEqualTo(4);
 

@@ -5,6 +5,7 @@ import static dev.tallowpay.store.api.Names.shopper;
 
 import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Applied;
+import dev.tallowpay.store.api.v4.ChangePrice;
 import dev.tallowpay.store.api.v4.ChangeStock;
 import dev.tallowpay.store.api.v4.Decline;
 import dev.tallowpay.store.api.v4.Fence;
@@ -29,17 +30,23 @@ import java.util.Map;
 record Stock(ModelGroup group) {
     static final long MOST_UNITS = 1_000_000_000_000L;
 
-    /** A product that stays limited keeps its count, so units that are reserved or held may still come on top. */
+    /** A stock begins a new count, so no unit that is reserved or held comes on top. */
     Answer put(OwnerState merchant, Product product) {
-        long count = merchant.products
-                .getOrDefault(product.getSku(), ProductRecord.getDefaultInstance())
-                .getCount();
         ProductRecord.Builder record = ProductRecord.newBuilder().setProduct(product);
         if (product.hasStock()) {
-            record.setCount(count == 0 ? merchant.nextId(group.timeMs()) : count);
+            record.setCount(merchant.nextId(group.timeMs()));
         }
         merchant.products.put(product.getSku(), record.build());
         return Answers.APPLIED;
+    }
+
+    Answer reprice(OwnerState merchant, ChangePrice change) {
+        ProductRecord changed = merchant.products.computeIfPresent(
+                change.getSku(),
+                (_, record) -> record.toBuilder()
+                        .setProduct(record.getProduct().toBuilder().setPrice(change.getPrice()))
+                        .build());
+        return changed == null ? unknown(change.getSku()) : Answers.APPLIED;
     }
 
     Answer remove(OwnerState merchant, String sku) {
@@ -88,6 +95,7 @@ record Stock(ModelGroup group) {
         Map<String, Integer> wanted = new LinkedHashMap<>();
         reserve.getLinesList().forEach(line -> wanted.merge(line.getSku(), line.getQuantity(), Integer::sum));
         List<Units> units = new ArrayList<>();
+        String awaited = null;
         for (Map.Entry<String, Integer> line : wanted.entrySet()) {
             ProductRecord record = merchant.products.get(line.getKey());
             if (record == null) {
@@ -97,6 +105,9 @@ record Stock(ModelGroup group) {
                 continue;
             }
             if (record.getProduct().getStock() < line.getValue()) {
+                awaited = line.getKey();
+            }
+            if (record.getProduct().getStock() + reservedOf(merchant, record.getCount()) < line.getValue()) {
                 return reserved(Reserved.newBuilder()
                         .setOutOfStock(Decline.newBuilder()
                                 .setReason(Decline.Reason.OUT_OF_STOCK)
@@ -108,7 +119,21 @@ record Stock(ModelGroup group) {
                     .setCount(record.getCount())
                     .build());
         }
+        if (awaited != null) {
+            return Answers.rejected(Rejection.newBuilder()
+                    .setReason(Rejection.Reason.STOCK_UNAVAILABLE)
+                    .setSku(awaited)
+                    .build());
+        }
         return reserved(Reserved.newBuilder().setReservation(units.isEmpty() ? 0 : setAside(merchant, reserve, units)));
+    }
+
+    private static long reservedOf(OwnerState merchant, long count) {
+        return merchant.reservations.values().stream()
+                .flatMap(open -> open.getUnitsList().stream())
+                .filter(units -> units.getCount() == count)
+                .mapToLong(Units::getQuantity)
+                .sum();
     }
 
     private long setAside(OwnerState merchant, Reserve reserve, List<Units> units) {

@@ -57,7 +57,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
         Key key = write.getKey();
         Decision.Builder decision = answer.getDecision().toBuilder().setRequestId(key.getRequestId());
         boolean edit = switch (write.getKindCase()) {
-            case PUT_PRODUCT, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> true;
+            case PUT_PRODUCT, CHANGE_PRICE, REMOVE_PRODUCT, ADD_TO_CART, SET_CART_LINE, REMOVE_FROM_CART -> true;
             default -> false;
         };
         long expiresAt = edit && decision.hasApplied() ? logTimeMs + KEY_RETENTION_MS : OwnerState.Settled.NEVER;
@@ -84,6 +84,7 @@ record Writes(ModelGroup group, Stock stock, Holds holds) {
                 yield Answers.APPLIED;
             }
             case CHANGE_STOCK -> stock.change(owner, write.getChangeStock());
+            case CHANGE_PRICE -> stock.reprice(owner, write.getChangePrice());
             case PUT_PRODUCT -> stock.put(owner, write.getPutProduct());
             case REMOVE_PRODUCT -> stock.remove(owner, write.getRemoveProduct());
             case ADD_TO_CART -> Carts.add(owner, write.getAddToCart());

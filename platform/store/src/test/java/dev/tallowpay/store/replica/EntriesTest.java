@@ -35,9 +35,9 @@ class EntriesTest {
 
     @Test
     void nothingOfAnEntryIsAppliedIfItsLeaderKnewMore() {
-        assertThatThrownBy(() -> apply(5, TestShard.increment("other").toByteString()))
+        assertThatThrownBy(() -> apply(6, TestShard.increment("other").toByteString()))
                 .isInstanceOf(UnknownFormatException.class)
-                .hasMessageContaining("entry 1 of the log is in format 5");
+                .hasMessageContaining("entry 1 of the log is in format 6");
         assertThatThrownBy(() -> apply(4, UNKNOWN_COMMAND))
                 .isInstanceOf(UnknownFormatException.class)
                 .hasMessageContaining("field 40 of Request");

@@ -19,7 +19,7 @@ class LaterFormatTest {
     @Test
     void theFormatInForceGoesWithTheStateAndItsCheckpoints(@TempDir Path dir) throws IOException {
         try (Replica replica = new Replica(dir.resolve("state"), 0, 1)) {
-            replica.state().enterFormat(5);
+            replica.state().enterFormat(6);
             replica.state().enterFormat(0);
             replica.applyEntry(List.of());
             replica.state().checkpoint(dir.resolve("checkpoint"));
@@ -28,11 +28,11 @@ class LaterFormatTest {
         }
 
         assertThatThrownBy(() -> new Replica(dir.resolve("state"), 0, 1).close())
-                .hasMessageContaining("the data is in format 5, and this build reads formats 1 to 4")
+                .hasMessageContaining("the data is in format 6, and this build reads formats 1 to 5")
                 .matches(failure -> !StateFiles.isDamage(failure));
         assertThatThrownBy(
                         () -> SavedState.open(dir.resolve("checkpoint"), 0, 1).close())
-                .hasMessageContaining("the data is in format 5");
+                .hasMessageContaining("the data is in format 6");
     }
 
     /** Or a relay could stop every replica of the target. */

@@ -189,7 +189,7 @@ class ModelTest {
 
     private List<byte[]> append(Pair shard, List<byte[]> commands) {
         shard.log().add(new LogEntry(shard.log().size() + 1L, 1, logTimeMillis, clockMillis, commands));
-        return shard.replica().state().apply(shard.log().getLast(), true);
+        return shard.replica().apply(shard.log().getLast(), true);
     }
 
     private static void disturb(Pair shard, int how) throws IOException {
@@ -213,6 +213,8 @@ class ModelTest {
             }
             default -> {}
         }
-        shard.log().subList((int) state.appliedIndex(), shard.log().size()).forEach(entry -> state.apply(entry, false));
+        shard.log()
+                .subList((int) state.appliedIndex(), shard.log().size())
+                .forEach(entry -> shard.replica().apply(entry, false));
     }
 }

@@ -168,9 +168,10 @@ final class RandomRequests {
     }
 
     private void editCatalog(Write.Builder write) {
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0 -> write.setRemoveProduct(any(SKUS));
             case 1 -> write.getPutProductBuilder().setSku(any(SKUS)).setPrice(random.nextInt(1, 99));
+            case 6 -> write.getChangePriceBuilder().setSku(any(SKUS)).setPrice(random.nextInt(1, 99));
             case 2, 3 ->
                 write.getPutProductBuilder()
                         .setSku(any(SKUS))

@@ -108,10 +108,10 @@ class RecoveryTest {
             WriteBuffer writes = new WriteBuffer(Arena.ofAuto());
             writes.put(
                     StorageKeys.SHARD,
-                    GroupRecord.newBuilder().setFormat(5).build().toByteArray());
+                    GroupRecord.newBuilder().setFormat(6).build().toByteArray());
             database.add(writes);
         }
-        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 5");
+        assertThatThrownBy(() -> open("live")).hasMessageContaining("format 6");
     }
 
     @Test

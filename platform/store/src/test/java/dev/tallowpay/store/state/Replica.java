@@ -15,6 +15,7 @@ import dev.tallowpay.store.api.v4.Answer;
 import dev.tallowpay.store.api.v4.Events;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.cold.NotInMemory;
+import dev.tallowpay.store.format.KnownCommands;
 import dev.tallowpay.store.moves.ShardId;
 import dev.tallowpay.store.table.MemoryBudget;
 import dev.tallowpay.store.table.Records;
@@ -39,6 +40,7 @@ public final class Replica implements AutoCloseable {
 
     private PrometheusRegistry metrics = new PrometheusRegistry();
     private StateMachine state;
+    private int format = KnownCommands.NEWEST_FORMAT;
     private long nowMillis;
     private long term = 1;
 
@@ -64,6 +66,11 @@ public final class Replica implements AutoCloseable {
         return state;
     }
 
+    /** As its leader would, from the next entry on. */
+    void stamp(int inForce) {
+        format = inForce;
+    }
+
     void beginTerm() {
         term = state.appliedTerm() + 1;
         applyEntry(List.of());
@@ -79,9 +86,14 @@ public final class Replica implements AutoCloseable {
     }
 
     List<Answer> apply(List<byte[]> commands) {
-        return state.apply(new LogEntry(state.appliedIndex() + 1, term, nowMillis, 0, commands), true).stream()
+        return apply(new LogEntry(state.appliedIndex() + 1, term, nowMillis, 0, commands), true).stream()
                 .map(Replica::response)
                 .toList();
+    }
+
+    List<byte[]> apply(LogEntry entry, boolean answer) {
+        state.enterFormat(format);
+        return state.apply(entry, answer);
     }
 
     /** As a leader would log it. */

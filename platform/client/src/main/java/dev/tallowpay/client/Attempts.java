@@ -118,7 +118,7 @@ final class Attempts<T> {
         }
         HttpConnection connection = intention().connection(gateways.connections);
         var dialed = new CompletableFuture<Dial>();
-        connection.whenDialed(dialed::complete);
+        connection.whenDialed(intention().number() == 1, dialed::complete);
         await(dialed, intention().patienceNanos(since), (how, timeout) -> {
             long now = System.nanoTime();
             if (how != Dial.OPENED) {

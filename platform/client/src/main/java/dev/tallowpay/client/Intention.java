@@ -287,12 +287,14 @@ public final class Intention {
 
     /**
      * The dial failed or was late, so nothing was sent and this was no attempt. All who have waited for a connection may
-     * get through together, so they ask for room first, and gateways count their return as a retry.
+     * get through together, so they ask for room first, and gateways count their return as a retry. That does not hold
+     * for those who have bypassed one silent gateway.
      *
      * @return whether an attempt or a greeting is due
      */
     public boolean unsent(Dial how, long tookNanos, long now, RandomGenerator random) {
-        if (how != Dial.OPENED && how != Dial.TIMED_OUT && tookNanos <= LATE_CONNECTION_NANOS) {
+        boolean refused = how != Dial.OPENED && how != Dial.TIMED_OUT && tookNanos <= LATE_CONNECTION_NANOS;
+        if (refused || how == Dial.BYPASSED) {
             return unreachable(now, random);
         }
         if (greetsFirst) {

@@ -29,6 +29,16 @@ class IntentionTest {
     }
 
     @Test
+    void aCallThatBypassedASilentGatewayIsStillAFirstAttempt() {
+        assertThat(write.unsent(Dial.BYPASSED, 15 * SECOND, 15 * SECOND, random))
+                .isTrue();
+
+        assertThat(write.number()).isEqualTo(1);
+        assertThat(write.greetsFirst()).isFalse();
+        assertThat(write.dueAt()).isEqualTo(15 * SECOND);
+    }
+
+    @Test
     void givesUpWithoutATicketOrBeyondItsPatience() {
         assertThat(write.answered(Outcome.REFUSED, 100, null, 0)).isFalse();
         assertThat(write.answered(Outcome.REFUSED, 90_000, "t", 0)).isFalse();

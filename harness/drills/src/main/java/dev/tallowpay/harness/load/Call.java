@@ -24,6 +24,9 @@ final class Call extends Timers.Timer {
     interface Owner {
         void ended(Call call);
 
+        /** Its device has left a silent gateway for the one at which it goes on. */
+        default void moved(Call call) {}
+
         /** Whether it takes over a call that is to wait for its next attempt, and will {@link #resume} it in time. */
         default boolean keeps(Call call) {
             return false;
@@ -168,6 +171,12 @@ final class Call extends Timers.Timer {
             next(retrying.disconnected(cutAfterNanos, now));
         }
         release();
+    }
+
+    void leftSilentGateway(Send send) {
+        if (send.reason == Reason.CLIENT) {
+            owner.moved(this);
+        }
     }
 
     void unreachable(Send send, long now) {

@@ -84,6 +84,11 @@ final class Callers {
         }
 
         @Override
+        public void moved(Call call) {
+            callers.crowd.move(device, call.retrying.gateway());
+        }
+
+        @Override
         public void ended(Call call) {
             callers.ended(device, call);
             if (whenDone != null) {

@@ -23,7 +23,9 @@ final class Connecting extends Timers.Timer {
 
     void start() {
         OwnConnection connection = call.retrying.connection(requireNonNull(call.device));
-        connection.whenDialed(how -> dialed(connection, how));
+        boolean first =
+                call.retrying instanceof OurRetrying ours && ours.intention().number() == 1;
+        connection.whenDialed(first, how -> dialed(connection, how));
         if (!over) {
             call.lane.timers.set(this, call.plannedAt + call.ask.record().getPatienceMs() * 1_000_000L);
         }

@@ -36,7 +36,7 @@ final class Crowd {
         size = Math.ceilDiv(Math.max(0, population.devices() - turn), stride);
         RetryRule.Factory rules = world.settings().comparison();
         comparison = rules == null ? null : rules.apply(size);
-        homes = new short[population.link().sticky() ? size : 0];
+        homes = new short[size];
         Arrays.fill(homes, NO_HOME);
         devices = new ArrayList<>(Collections.nCopies(population.ownConnection() ? size : 0, null));
     }
@@ -113,14 +113,18 @@ final class Crowd {
         if (connected != null) {
             return connected.start(0).gateway();
         }
-        boolean known = homes.length > 0 && homes[device] != NO_HOME;
-        return known ? homes[device] : lane.homeGateway(lane.random.nextDouble());
+        return homes[device] != NO_HOME ? homes[device] : lane.homeGateway(lane.random.nextDouble());
     }
 
     /** A sticky device stays with the gateway that it tried last. */
     void settle(int device, Retrying ended) {
-        if (homes.length > 0) {
-            homes[device] = (short) ended.gateway();
+        if (population.link().sticky()) {
+            move(device, ended.gateway());
         }
+    }
+
+    /** Its calls begin there from now on, as our client's do once it has left a silent gateway. */
+    void move(int device, int gateway) {
+        homes[device] = (short) gateway;
     }
 }

@@ -111,6 +111,7 @@ final class Send extends Timers.Timer implements Exchange {
     void giveUp() {
         abandon.run();
         lost();
+        call.leftSilentGateway(this);
     }
 
     @Override

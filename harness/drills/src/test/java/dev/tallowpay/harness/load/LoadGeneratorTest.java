@@ -28,6 +28,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,15 +47,20 @@ class LoadGeneratorTest {
 
     /** Returns the requests that were planned within the workload's duration. */
     private List<Request> run(Stream stream, URI... gateways) throws IOException, InterruptedException {
+        return run(stream, DURATION, gateways);
+    }
+
+    private List<Request> run(Stream stream, Duration duration, URI... gateways)
+            throws IOException, InterruptedException {
         Part part = new Part(Files.createTempDirectory(folder, "run"), 0);
-        Workload workload = new Workload(7, DURATION, new Market(3, 100, 0, 0, 0), List.of(stream));
+        Workload workload = new Workload(7, duration, new Market(3, 100, 0, 0, 0), List.of(stream));
         Settings settings = new Settings(part, 1, HarnessClock.anchor(0), null, _ -> {});
         try (LoadGenerator generator =
                 LoadGenerator.open(new Target(List.of(gateways), new byte[32], 0, null, false), workload, settings)) {
             generator.run(Instant.now(), () -> false);
             generator.audit();
         }
-        long endUs = Json.read(part.loadLog(), LoadLog.class).startUs() + DURATION.toNanos() / 1_000 - 1;
+        long endUs = Json.read(part.loadLog(), LoadLog.class).startUs() + duration.toNanos() / 1_000 - 1;
         List<Request> requests = new ArrayList<>();
         for (Path file : HistoryReader.files(part, Section.REQUESTS)) {
             HistoryReader.read(file, entry -> requests.add(entry.getRequest()));
@@ -168,6 +175,31 @@ class LoadGeneratorTest {
                     .hasSizeGreaterThan(50)
                     .allMatch(request -> request.getAttempts(0).getStatus() == 0);
             assertThat(gateway.checkouts()).hasSizeGreaterThanOrEqualTo(requests.size());
+        }
+    }
+
+    @Test
+    void aDeviceThatHasLeftAFrozenGatewayBeginsNoCallThere() throws Exception {
+        Population one = new Population(
+                "one", 1, Patience.of(Duration.ofSeconds(20)), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+        var thaw = new CompletableFuture<Reply>();
+        try (MockGateway frozen = new MockGateway(_ ->
+                        thaw.completeOnTimeout(DECLINED, 21, TimeUnit.SECONDS).join());
+                MockGateway other = new MockGateway(_ -> DECLINED)) {
+            List<Request> requests =
+                    run(Stream.steady("few", one, 10, Mix.CHECKOUT), Duration.ofSeconds(22), frozen.url(), other.url());
+
+            long leftUs = requests.stream()
+                    .filter(request -> request.getAttempts(0).getGateway() == 0)
+                    .mapToLong(request -> request.getPlannedUs()
+                            + request.getAttempts(0).getWaitUs()
+                            + request.getAttempts(0).getTookUs())
+                    .min()
+                    .orElseThrow();
+            assertThat(requests)
+                    .filteredOn(request -> request.getPlannedUs() > leftUs + 1_000)
+                    .map(request -> request.getAttempts(0).getGateway())
+                    .containsOnly(1);
         }
     }
 

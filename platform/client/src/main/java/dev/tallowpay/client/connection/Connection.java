@@ -30,6 +30,9 @@ public abstract class Connection {
     /** A caller who has sent so much unheard can afford a PING, and a dial, without waiting for long. */
     private static final int MANY_UNHEARD = 8;
 
+    /** Calls that join a dial later than this would leave it in a bunch. */
+    private static final long OUTSET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     public static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private enum State {
@@ -41,6 +44,12 @@ public abstract class Connection {
     private final int gateway;
     private @Nullable Connections<?> owner;
     private List<Consumer<Dial>> waiting = new ArrayList<>(0);
+
+    /** The first attempts that have waited for the dial from its outset. They are not in {@link #waiting}. */
+    private List<Consumer<Dial>> firsts = new ArrayList<>(0);
+
+    private long begunAt;
+    private long dialNanos;
     private State state = State.DIALING;
     private boolean retired;
     private boolean watched;
@@ -71,9 +80,19 @@ public abstract class Connection {
         }
     }
 
+    /** The same, and a call that has met no trouble yet may be told {@link Dial#BYPASSED}. */
+    public final void whenDialed(boolean firstAttempt, Consumer<Dial> then) {
+        if (firstAttempt && state == State.DIALING && ageNanos() <= OUTSET_NANOS) {
+            firsts.add(then);
+            sent();
+        } else {
+            whenDialed(then);
+        }
+    }
+
     /** Whether one more request can go, or wait, here. A dial can end with less room than was hoped for. */
     public final boolean hasRoom() {
-        return state != State.ENDED && underWay() + waiting.size() < capacity();
+        return state != State.ENDED && underWay() + waiting.size() + firsts.size() < capacity();
     }
 
     /** How many requests it can carry at once: 0 when the peer takes no more, and the best guess while it is dialed. */
@@ -102,9 +121,17 @@ public abstract class Connection {
         state = how == Dial.OPENED ? State.OPEN : State.ENDED;
         unheard = 0;
         pinged = false;
+        dialNanos = ageNanos();
         owner().dialed(this, how);
+        List<Consumer<Dial>> first = firsts;
+        firsts = List.of();
         List<Consumer<Dial>> waited = waiting;
         waiting = List.of();
+        if (how == Dial.TIMED_OUT) {
+            new Bypass(owner(), gateway, first).start();
+        } else {
+            first.forEach(then -> then.accept(how));
+        }
         waited.forEach(then -> then.accept(how));
         if (retired && state == State.OPEN) {
             closeWhenIdle();
@@ -161,7 +188,22 @@ public abstract class Connection {
 
     final void belongTo(Connections<?> connections) {
         owner = connections;
+        begunAt = connections.transport.nanos();
         sent();
+    }
+
+    /** Whether its opening would move the device, and so must show that the peer is alive. */
+    public final boolean movesDevice() {
+        return owner().isSuccessor(this);
+    }
+
+    final long ageNanos() {
+        return owner().transport.nanos() - begunAt;
+    }
+
+    /** How long the dial took. */
+    final long dialNanos() {
+        return dialNanos;
     }
 
     final boolean retired() {

@@ -116,6 +116,10 @@ public final class Connections<C extends Connection> {
         }
     }
 
+    boolean isSuccessor(Connection connection) {
+        return connection.equals(successor);
+    }
+
     void forget(Connection connection) {
         all.removeIf(connection::equals);
         if (connection.equals(successor)) {
@@ -128,7 +132,7 @@ public final class Connections<C extends Connection> {
         fleeing = forSilence;
     }
 
-    private C dial(int gateway) {
+    C dial(int gateway) {
         C connection = transport.dial(gateway);
         all.add(connection);
         connection.belongTo(this);

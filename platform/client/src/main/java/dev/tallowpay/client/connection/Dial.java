@@ -9,7 +9,9 @@ public enum Dial {
     /** TCP connected, and then the handshake failed. */
     BROKEN_OFF,
     /** The device gave up. */
-    TIMED_OUT;
+    TIMED_OUT,
+    /** The same, and the gateway is still silent while another replies: see {@link Bypass}. */
+    BYPASSED;
 
     /**
      * For TCP alone, which needs only the gateway's kernel. Shorter than TCP's second retransmission, since another gateway

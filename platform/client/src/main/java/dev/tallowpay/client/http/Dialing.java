@@ -26,6 +26,9 @@ final class Dialing extends ChannelInitializer<Channel> {
     private @Nullable InetSocketAddress proxy;
     private @Nullable SslHandler tls;
 
+    /** Whether the peer has just refused HTTP/2. */
+    private boolean replied;
+
     Dialing(HttpTransport transport, HttpConnection connection, Endpoint endpoint) {
         this.transport = transport;
         this.connection = connection;
@@ -100,10 +103,17 @@ final class Dialing extends ChannelInitializer<Channel> {
                     connection.speakHttp1(false);
                 }
             });
-        } else if (proxy != null || endpoint.http1) {
+        } else if (proxy != null || replied || (endpoint.http1 && !connection.movesDevice())) {
             connection.speakHttp1(proxy != null);
         } else {
-            connection.speakHttp2(() -> new Dialing(transport, connection, endpoint).start());
+            // A frozen peer's kernel accepts a connection too. The preface draws a reply in either version.
+            connection.speakHttp2(this::again);
         }
+    }
+
+    private void again() {
+        var next = new Dialing(transport, connection, endpoint);
+        next.replied = true;
+        next.start();
     }
 }

@@ -124,6 +124,56 @@ class ConnectionsTest implements Transport<ConnectionsTest.Fake> {
     }
 
     @Test
+    void aFirstAttemptBypassesAGatewayThatAloneIsSilentButThoseWhoJoinedItDoNot() {
+        List<Dial> first = waitAtHome(true);
+        List<Dial> retry = waitAtHome(false);
+        pass(1);
+        List<Dial> joined = waitAtHome(true);
+        dials.get(0).close();
+        dials.get(1).dialed(Dial.OPENED);
+        pass(1);
+
+        assertThat(first).containsExactly(Dial.BYPASSED);
+        assertThat(List.of(retry, joined)).containsOnly(List.of(Dial.TIMED_OUT));
+        assertThat(dials).hasSize(3).filteredOn(dial -> !dial.closed).containsExactly(atHome());
+    }
+
+    @Test
+    void soItDoesAfterAHandshakeThatGotNoReply() {
+        List<Dial> first = waitAtHome(true);
+        pass(14);
+        dials.get(1).dialed(Dial.OPENED);
+        pass(2);
+
+        assertThat(first).containsExactly(Dial.BYPASSED);
+    }
+
+    @Test
+    void nobodyBypassesWhenACutHasJustHealed() {
+        List<Dial> first = waitAtHome(true);
+        dials.get(0).close();
+        dials.get(1).dialed(Dial.OPENED);
+        dials.get(2).dialed(Dial.OPENED);
+        pass(1);
+
+        assertThat(first).containsExactly(Dial.TIMED_OUT);
+        assertThat(dials).filteredOn(dial -> !dial.closed).containsExactly(dials.get(1));
+    }
+
+    @Test
+    void norWhileAllAreSilentWhichCostsNoFurtherDial() {
+        List<Dial> first = waitAtHome(true);
+        dials.get(0).close();
+        pass(1);
+        dials.get(1).dialed(Dial.OPENED);
+        pass(1);
+
+        assertThat(first).containsExactly(Dial.TIMED_OUT);
+        assertThat(device.toAny(dials.get(0).gateway())).isSameAs(dials.get(1));
+        assertThat(dials).hasSize(2);
+    }
+
+    @Test
     void aDeviceMovesOnceInFortyCallsAtMostAndNoCallWaitsForIt() {
         connected();
         for (int call = 0; call < 400; call++) {
@@ -161,6 +211,12 @@ class ConnectionsTest implements Transport<ConnectionsTest.Fake> {
         pass(20);
 
         assertThat(device.start(0).gateway()).isEqualTo(own.gateway());
+    }
+
+    private List<Dial> waitAtHome(boolean firstAttempt) {
+        List<Dial> ends = new ArrayList<>();
+        atHome().whenDialed(firstAttempt, ends::add);
+        return ends;
     }
 
     private Fake atHome() {

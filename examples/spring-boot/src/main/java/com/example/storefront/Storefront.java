@@ -23,7 +23,7 @@ public class Storefront {
 
     @Bean
     HttpClient http() {
-        return GuardedHttpClient.wrap(HttpClient.newHttpClient());
+        return GuardedHttpClient.wrap(HttpClient.newBuilder());
     }
 
     public static void main(String[] args) {

@@ -8,6 +8,7 @@ import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
 import dev.tallowpay.overload.threads.Alarm;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
@@ -36,12 +37,18 @@ final class Exchange implements AutoCloseable {
     private final long startedAt = System.nanoTime();
     private final HttpRequest original;
     private final Route.Trip trip;
+    private final Carrier.Use use;
     private volatile @Nullable TimedBody<?> body;
     private volatile boolean callerFailed;
 
-    Exchange(Route route, HttpRequest request) throws UnansweredException {
+    Exchange(Route route, Carrier carrier, HttpRequest request) throws UnansweredException {
         this.original = request;
         this.trip = route.leave(errand);
+        this.use = carrier.use();
+    }
+
+    HttpClient client() {
+        return use.client();
     }
 
     /** The request with its marks, and with the earlier of its own timeout and the errand's deadline. */
@@ -61,6 +68,7 @@ final class Exchange implements AutoCloseable {
     /** Bounds the body by the deadline. Discards that of a response that will be thrown, since nobody could close it. */
     <T> BodyHandler<T> reading(BodyHandler<T> handler) {
         return head -> {
+            use.answered(head.version());
             var timed = new TimedBody<T>(
                     refusal(head.statusCode(), head.headers()) == null
                             ? readerFor(head, handler)
@@ -82,6 +90,7 @@ final class Exchange implements AutoCloseable {
     }
 
     <T> HttpResponse<T> accept(HttpResponse<T> response) throws UnansweredException {
+        use.end();
         HttpHeaders headers = response.headers();
         Trouble refusal = refusal(response.statusCode(), headers);
         if (refusal == null) {
@@ -158,6 +167,7 @@ final class Exchange implements AutoCloseable {
     @Override
     public void close() {
         trip.failed();
+        use.end();
     }
 
     private <T> void settle(

@@ -1,5 +1,6 @@
 package dev.tallowpay.adapters.http;
 
+import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.service.Errand;
 import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Route;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse.PushPromiseHandler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,29 +26,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * GuardedHttpClient.turnOffHiddenRetries(); // First thing in main.
- * HttpClient http = GuardedHttpClient.wrap(HttpClient.newHttpClient());
+ * HttpClient http = GuardedHttpClient.wrap(HttpClient.newBuilder());
  * }</pre>
  *
  * <p>A call that is refused, times out or loses its connection ends with an {@link UnansweredException}, which
  * has the JDK's exception as a suppressed one. On an errand, so does a guarded peer's 429, 503 or 504. Every
  * other response is returned as it is. The errand's deadline, or the request's timeout if that is earlier, bounds the
- * whole call: redirects, and the body however it is read. To close the client, close the one that was wrapped. Thread-safe.
+ * whole call: redirects, and the body however it is read. Thread-safe.
  */
 public final class GuardedHttpClient extends ForwardingHttpClient {
     private static final String ATTEMPT_LIMIT = "jdk.httpclient.redirects.retrylimit";
     private static final int MAX_HOSTS = 1024;
 
-    private final Map<String, Route> routes = new LinkedHashMap<>(16, 0.75f, true) {
+    private record Host(Route route, Carrier carrier) {}
+
+    private final Map<String, Host> hosts = new LinkedHashMap<>(16, 0.75f, true) {
         @Override
-        protected boolean removeEldestEntry(Map.Entry<String, Route> eldest) {
+        protected boolean removeEldestEntry(Map.Entry<String, Host> eldest) {
             return size() > MAX_HOSTS;
         }
     };
 
+    private final Supplier<HttpClient> clients;
     private final Meters meters;
 
-    private GuardedHttpClient(HttpClient client, Meters meters) {
-        super(client);
+    private GuardedHttpClient(Supplier<HttpClient> clients, Meters meters) {
+        super(clients.get());
+        this.clients = clients;
         this.meters = meters;
     }
 
@@ -60,9 +66,26 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
     }
 
     /**
-     * Guards each host and port that the client calls, apart from the others.
+     * Guards each host and port that is called, apart from the others. It takes the builder over, so do not use that
+     * again: it follows the redirects itself, and builds a new client for a host whose HTTP/2 connection has gone silent.
+     * The result needs no closing.
      *
      * @throws IllegalStateException if nobody has decided about {@linkplain #turnOffHiddenRetries hidden retries}
+     */
+    public static HttpClient wrap(HttpClient.Builder builder) {
+        return wrap(builder, Meters.NONE);
+    }
+
+    /** As {@link #wrap(HttpClient.Builder)}, and exports metrics for each of the first 1,024 hosts. */
+    public static HttpClient wrap(HttpClient.Builder builder, Meters meters) {
+        Redirect policy = builder.build().followRedirects();
+        HttpClient guarded = guard(() -> buildWithoutRedirects(builder, policy), meters);
+        return policy == Redirect.NEVER ? guarded : new RedirectingHttpClient(guarded, policy);
+    }
+
+    /**
+     * For a client that is already built, and stays yours to close. Prefer {@link #wrap(HttpClient.Builder)}: this one
+     * cannot leave a silent HTTP/2 connection, and its redirects repeat the first {@code Deadline-Ms}.
      */
     public static HttpClient wrap(HttpClient client) {
         return wrap(client, Meters.NONE);
@@ -70,17 +93,31 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
 
     /** As {@link #wrap(HttpClient)}, and exports metrics for each of the first 1,024 hosts. */
     public static HttpClient wrap(HttpClient client, Meters meters) {
+        return guard(() -> client, meters);
+    }
+
+    private static HttpClient buildWithoutRedirects(HttpClient.Builder builder, Redirect policy) {
+        synchronized (builder) {
+            try {
+                return builder.followRedirects(Redirect.NEVER).build();
+            } finally {
+                builder.followRedirects(policy);
+            }
+        }
+    }
+
+    private static HttpClient guard(Supplier<HttpClient> clients, Meters meters) {
         if (System.getProperty(ATTEMPT_LIMIT) == null) {
             throw new IllegalStateException("The JDK resends some requests unseen. Call"
                     + " GuardedHttpClient.turnOffHiddenRetries() first thing in main, or, if this process needs"
                     + " redirects, accept those retries with -D" + ATTEMPT_LIMIT + "=5");
         }
-        return new GuardedHttpClient(client, meters);
+        return new GuardedHttpClient(clients, meters);
     }
 
     @Override
     public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> body) throws IOException, InterruptedException {
-        var exchange = new Exchange(routeTo(request.uri()), request);
+        var exchange = begin(request);
         try (exchange) {
             HttpResponse<T> response;
             // Waiting for sendAsync instead would make each call wait for a thread of the common pool.
@@ -89,7 +126,7 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
                 if (exchange.timeLeft() != null) {
                     NameLookup.await(request.uri(), client);
                 }
-                response = client.send(exchange.request(), exchange.reading(body));
+                response = exchange.client().send(exchange.request(), exchange.reading(body));
             } catch (IOException failure) {
                 throw exchange.explain(failure);
             } catch (RuntimeException failure) {
@@ -115,21 +152,29 @@ public final class GuardedHttpClient extends ForwardingHttpClient {
             HttpRequest request, BodyHandler<T> body, @Nullable PushPromiseHandler<T> pushes) {
         Exchange exchange;
         try {
-            exchange = new Exchange(routeTo(request.uri()), request);
+            exchange = begin(request);
         } catch (UnansweredException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
         try {
-            return exchange.watch(client.sendAsync(exchange.request(), exchange.reading(body), pushes));
+            return exchange.watch(exchange.client().sendAsync(exchange.request(), exchange.reading(body), pushes));
         } catch (RuntimeException neverSent) {
             exchange.close();
             throw neverSent;
         }
     }
 
-    private synchronized Route routeTo(URI uri) {
+    private Exchange begin(HttpRequest request) throws UnansweredException {
+        Host host = hostOf(request.uri());
+        return new Exchange(host.route, host.carrier, request);
+    }
+
+    private synchronized Host hostOf(URI uri) {
         String host = uri.getPort() < 0 ? uri.getHost() : uri.getHost() + ":" + uri.getPort();
-        return routes.computeIfAbsent(
-                host, name -> new Route(name, WakefulClock.SHARED, routes.size() < MAX_HOSTS ? meters : Meters.NONE));
+        return hosts.computeIfAbsent(
+                host,
+                name -> new Host(
+                        new Route(name, WakefulClock.SHARED, hosts.size() < MAX_HOSTS ? meters : Meters.NONE),
+                        new Carrier(client, clients, Clock.SYSTEM)));
     }
 }

@@ -2,7 +2,6 @@ package dev.tallowpay.adapters.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.overload.service.Trouble;
 import dev.tallowpay.overload.service.UnansweredException;
@@ -46,20 +45,26 @@ class SilentNetworkTest {
 
     @Test
     void timeoutsDoNotChangeTheProtocol() throws Exception {
-        assertThat(statusesFromAForgetfulPeer()).containsOnly(200);
+        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()))).containsOnly(200);
+    }
+
+    @Test
+    void callsLeaveEachConnectionThatHasGoneSilent() throws Exception {
+        assertThat(statusesFromAForgetfulPeer(guard(HttpClient.newBuilder()))).startsWith(200, 200, 200);
     }
 
     /** Expected to fail: see journal/bugs/public-guarded-client-keeps-dead-connection.md. It passes for as long as the bug shows. */
     @Test
-    void expectedToFailCallsLeaveEachConnectionThatHasGoneSilent() throws Exception {
-        List<Integer> statuses = statusesFromAForgetfulPeer();
+    void aClientThatWasWrappedReadyBuiltStillStays() throws Exception {
+        GuardedHttpClient.turnOffHiddenRetries();
 
-        assertThatThrownBy(() -> assertThat(statuses).startsWith(200, 200, 200)).isInstanceOf(AssertionError.class);
+        assertThat(statusesFromAForgetfulPeer(GuardedHttpClient.wrap(HttpClient.newHttpClient())))
+                .as("this known issue seems cured: expect more answers")
+                .containsExactly(200);
     }
 
-    private static List<Integer> statusesFromAForgetfulPeer() throws Exception {
+    private static List<Integer> statusesFromAForgetfulPeer(HttpClient http) throws Exception {
         try (var peer = new ForgetfulPeer()) {
-            HttpClient http = guard(HttpClient.newBuilder());
             HttpRequest.Builder get = HttpRequest.newBuilder(peer.uri());
             List<Integer> statuses = new ArrayList<>();
             statuses.add(http.send(get.build(), BodyHandlers.discarding()).statusCode());
@@ -118,7 +123,7 @@ class SilentNetworkTest {
 
     private static HttpClient guard(HttpClient.Builder builder) {
         GuardedHttpClient.turnOffHiddenRetries();
-        return GuardedHttpClient.wrap(builder.build());
+        return GuardedHttpClient.wrap(builder);
     }
 
     private static @Nullable Trouble troubleOf(HttpClient http, URI uri, Duration timeout) throws Exception {

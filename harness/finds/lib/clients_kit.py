@@ -2,6 +2,7 @@
 import glob
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -137,12 +138,13 @@ class Shop(Cluster):
         """The shipped ops/nginx.conf with this cluster's addresses. Returns its port."""
         port = free_port()
         text = Path("ops/nginx.conf").read_text()
-        shipped = "    server 127.0.0.1:8080 max_fails=0;\n    server 127.0.0.1:8081 max_fails=0;\n"
-        if shipped not in text:
-            give_up("ops/nginx.conf no longer lists its two sample servers")
-        text = text.replace(
-            shipped, "".join(f"    server {g} max_fails=0;\n" for g in self.gateways)
+        text, lists = re.subn(
+            r"    server 127.0.0.1:8080(.*)\n    server 127.0.0.1:8081.*\n",
+            "".join(f"    server {g}\\g<1>\n" for g in self.gateways),
+            text,
         )
+        if not lists:
+            give_up("ops/nginx.conf no longer lists its two sample servers")
         text = change(text.replace("127.0.0.1:8000", f"127.0.0.1:{port}"))
         folder = self.work / f"nginx-{port}"
         folder.mkdir()

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tallowpay.client.Messages.Problem;
 import java.net.URLEncoder;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Optional;
 
 /** A path and query with the caller's texts in it, and what is wrong with those. */
@@ -19,8 +20,12 @@ record Target(String text, Optional<Problem> flaw, boolean longPoll) {
                 false);
     }
 
+    /** A proxy refuses a path that climbs above the root, which takes four steps from inside the quotes. */
     static Target ofKey(String pattern, String key) {
-        return new Target(of(pattern, Request.quote(key)).text(), Flaws.ofKey(key), false);
+        String quoted = Request.quote(key);
+        boolean mayClimb = Collections.frequency(Arrays.asList(quoted.split("/", -1)), "..") >= 4;
+        return new Target(
+                of(pattern, mayClimb ? quoted.replace("/", "\\/") : quoted).text(), Flaws.ofKey(key), false);
     }
 
     /** Adds to the query that the gateway may hold the request for so long. */

@@ -128,6 +128,13 @@ class BalancerRulesTest {
                     HttpResponse.BodyHandlers.discarding());
 
             assertThat(spent).singleElement().asString().matches("5\\.000\\+0\\.100\\+\\d+\\.\\d{3}");
+            JsonNode api = new ObjectMapper()
+                    .readTree(Shell.ROOT
+                            .resolve("platform/gateway/src/main/resources/dev/tallowpay/gateway/api/openapi.json")
+                            .toFile());
+            assertThat(spent.getFirst())
+                    .matches(api.at("/components/parameters/Spent/schema/pattern")
+                            .asText());
         }
     }
 
@@ -162,7 +169,11 @@ class BalancerRulesTest {
         for (int i = 0; i < machines; i++) {
             gateways.add(silent());
         }
-        try (Nginx nginx = Nginx.start(dir, gateways, "log_format tries $upstream_addr; access_log tries.log tries;")) {
+        try (Nginx nginx = Nginx.start(
+                dir,
+                gateways,
+                "log_format tries $upstream_addr; access_log tries.log tries;",
+                BalancerRulesTest::shunningNone)) {
             // The copy of a key that draws a silent machine again comes late, with the headers of its round's start.
             boolean walkedOn = false;
             for (int key = 0; key < 3 * KEYS && !walkedOn; key++) {
@@ -226,6 +237,54 @@ class BalancerRulesTest {
     }
 
     @Test
+    void aFrozenGatewayIsShunnedThoughItsCallersHadLeft() throws Exception {
+        var frozen = new ServerSocket(0, 4 * KEYS, InetAddress.getLoopbackAddress());
+        sockets.add(frozen);
+        String address = "127.0.0.1:" + frozen.getLocalPort();
+        try (Nginx nginx = Nginx.start(
+                dir,
+                List.of(gateway(answering(201, "applied")), address),
+                "log_format tries $upstream_addr; access_log tries.log tries;",
+                text -> text.replace("read_timeout 32s", "read_timeout 5s")
+                        .replace("connect_timeout 500ms", "connect_timeout 5s")
+                        .replace("~^[12]?[0-9][.]", "~^[0-3][.]")
+                        .replace("fail_timeout=1s", "fail_timeout=1h"))) {
+            for (int i = 0; i < KEYS; i++) {
+                try (Socket hurried =
+                        new Socket(nginx.url().getHost(), nginx.url().getPort())) {
+                    hurried.getOutputStream().write("GET /v1/account HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+                }
+            }
+            for (int i = 0; i < KEYS; i++) {
+                assertThat(roundsOfRequest(i))
+                        .as("none follows the longest deadline")
+                        .hasSize(1);
+            }
+
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
+                assertThat(roundsOfRequest(KEYS + key)).doesNotContain(address);
+            }
+        }
+    }
+
+    @Test
+    void anIdleConnectionToAGatewayIsSoonClosed() throws Exception {
+        try (var gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Nginx nginx = Nginx.start(dir, List.of("127.0.0.1:" + gateway.getLocalPort()))) {
+            var answer =
+                    http.sendAsync(HttpRequest.newBuilder(nginx.url()).build(), HttpResponse.BodyHandlers.discarding());
+            try (Socket kept = gateway.accept()) {
+                kept.setSoTimeout(30_000);
+                kept.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+
+                assertThat(answer.get().statusCode()).isEqualTo(200);
+                assertThat(kept.getInputStream().readAllBytes()).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
     void aCallerWhoReconnectsIsNotTiedToOneGatewayAndOneWhoStaysIs() throws Exception {
         List<String> gateways = List.of(gateway(answering(201, "applied")), gateway(answering(429, "refused")));
         try (Nginx nginx = Nginx.start(dir, gateways)) {
@@ -265,6 +324,7 @@ class BalancerRulesTest {
             assertThat(answer.statusCode()).isEqualTo(status);
             assertThat(answer.headers().allValues("Content-Type")).containsExactly("application/problem+json");
             assertThat(answer.headers().allValues("Outcome")).containsExactly("refused");
+            assertThat(answer.headers().allValues("X-Request-Id")).hasSize(1);
             JsonNode problem = new ObjectMapper().readTree(answer.body());
             assertThat(problem.path("code").asText()).isEqualTo(code);
             assertThat(problem.path("status").asInt()).isEqualTo(status);
@@ -277,7 +337,8 @@ class BalancerRulesTest {
         try (Nginx nginx = Nginx.start(dir, List.of(gateway(answering(200, "applied"))))) {
             Folders.delete(dir.resolve("body"));
             Files.createFile(dir.resolve("body"));
-            HttpRequest.Builder request = HttpRequest.newBuilder(nginx.url().resolve("/v1/checkouts"));
+            HttpRequest.Builder request =
+                    HttpRequest.newBuilder(nginx.url().resolve("/v1/checkouts")).header("X-Request-Id", "mine");
 
             HttpResponse<Void> trace = http.send(
                     request.method("TRACE", HttpRequest.BodyPublishers.noBody()).build(),
@@ -287,11 +348,19 @@ class BalancerRulesTest {
                             .build(),
                     HttpResponse.BodyHandlers.discarding());
 
+            assertThat(List.of(trace, large))
+                    .flatMap(answer -> answer.headers().allValues("X-Request-Id"))
+                    .containsExactly("mine", "mine");
             assertThat(trace.statusCode()).isEqualTo(405);
             assertThat(trace.headers().allValues("Outcome")).containsExactly("refused");
             assertThat(large.statusCode()).isEqualTo(503);
             assertThat(large.headers().allValues("Outcome")).containsExactly("unknown");
         }
+    }
+
+    /** Every request then fares as one does that is the first to meet a failure. */
+    private static String shunningNone(String shipped) {
+        return shipped.replace("fail_timeout=1s", "max_fails=0");
     }
 
     private static String statusLine(Socket socket) throws IOException {

@@ -2,6 +2,8 @@ package dev.tallowpay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.client.ClientSettings;
+import dev.tallowpay.client.TallowpayClient;
 import dev.tallowpay.cluster.Cluster;
 import java.io.IOException;
 import java.net.URI;
@@ -27,6 +29,7 @@ class BalancerTest {
     private static final String BODY = """
             {"merchant":"m","items":[{"sku":"a","quantity":1}],"expected_total":7}""";
     private static final int ATTEMPTS = 20;
+    private static final String CLIMBING_KEY = "../../../../../x";
 
     @AutoClose
     private final HttpClient http =
@@ -78,7 +81,7 @@ class BalancerTest {
     }
 
     @Test
-    void theFileSaysAllThatGatewaysWithTlsNeed() throws Exception {
+    void theFileSaysAllThatGatewaysWithTlsNeedAndAnyKeyCanBeClosed() throws Exception {
         Path topology = Files.writeString(
                 dir.resolve("t.yaml"), "opening_credit: 10\ngateway: 1\npricing: 1\nledger: 1\nstore: 3\ntls: true\n");
         Shell.require("nginx");
@@ -87,8 +90,14 @@ class BalancerTest {
                         Nginx.startWithTls(dir, List.of(running.gateway(0).url().getAuthority()), dir.resolve("d"))) {
             running.write("merchant:m", "PUT /v1/products/a", "price", "{\"price\":7}");
 
-            assertThat(pay(nginx.url(), running.control().token("shopper:ann", Duration.ofHours(1)), "k"))
+            assertThat(pay(nginx.url(), running.control().token("shopper:ann", Duration.ofHours(1)), CLIMBING_KEY))
                     .isEqualTo(201);
+            var client = new TallowpayClient(ClientSettings.of(
+                    List.of(nginx.url()), () -> running.control().token("shopper:ann", Duration.ofHours(1))));
+            assertThat(client.lookUpKey(CLIMBING_KEY).send().orElseThrow().state())
+                    .isEqualTo("applied");
+            assertThat(client.closeKey(CLIMBING_KEY).send().orElseThrow().state())
+                    .isEqualTo("applied");
         }
     }
 

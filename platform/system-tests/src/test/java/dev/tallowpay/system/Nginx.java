@@ -31,14 +31,13 @@ record Nginx(Process process, URI url) implements AutoCloseable {
                         .replace("/path/to/cluster", cluster.toString()));
     }
 
-    private static Nginx start(Path dir, List<String> gateways, String logging, UnaryOperator<String> edit)
-            throws IOException {
+    static Nginx start(Path dir, List<String> gateways, String logging, UnaryOperator<String> edit) throws IOException {
         Shell.require("nginx");
         URI url = URI.create("http://127.0.0.1:" + ReservedPorts.onLoopback().getPort());
         String servers =
                 gateways.stream().map(gateway -> "server " + gateway + "$1").collect(joining("\n"));
         String shipped = Files.readString(Shell.ROOT.resolve("ops/nginx.conf"))
-                .replaceFirst("server 127.0.0.1:8080(.*)\\s+server 127.0.0.1:8081.*", servers)
+                .replaceAll("server 127.0.0.1:8080(.*)\\s+server 127.0.0.1:8081.*", servers)
                 .replace("127.0.0.1:8000", url.getAuthority());
         Path config = Files.writeString(dir.resolve("nginx.conf"), """
                 daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }

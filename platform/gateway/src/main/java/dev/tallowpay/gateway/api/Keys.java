@@ -16,15 +16,24 @@ final class Keys {
 
     /** The key, without the quotes and escapes of a structured field (RFC 9651); null if it breaks the rule. */
     static @Nullable String parse(AsciiString text) {
+        return parse(text, "\\\"");
+    }
+
+    /** In a path a slash may be escaped too, since proxies decode {@code %2F} and refuse a {@code /../} that climbs too far. */
+    static @Nullable String parseInPath(AsciiString text) {
+        return parse(text, "\\\"/");
+    }
+
+    private static @Nullable String parse(AsciiString text, String escapable) {
         if (!Syntax.isPrintable(text)) {
             return null;
         }
         String spelled = text.toString();
-        String key = spelled.startsWith("\"") ? unquote(spelled) : spelled;
+        String key = spelled.startsWith("\"") ? unquote(spelled, escapable) : spelled;
         return key != null && !key.isEmpty() && key.length() <= Limits.MAX_KEY_BYTES ? key : null;
     }
 
-    private static @Nullable String unquote(String quoted) {
+    private static @Nullable String unquote(String quoted, String escapable) {
         int last = quoted.length() - 1;
         if (quoted.indexOf('"', 1) == last && quoted.indexOf('\\') < 0) {
             return quoted.substring(1, last);
@@ -32,7 +41,7 @@ final class Keys {
         StringBuilder key = new StringBuilder();
         int at = 1;
         while (at < last && quoted.charAt(at) != '"') {
-            if (quoted.charAt(at) == '\\' && "\\\"".indexOf(quoted.charAt(++at)) < 0) {
+            if (quoted.charAt(at) == '\\' && escapable.indexOf(quoted.charAt(++at)) < 0) {
                 return null;
             }
             key.append(quoted.charAt(at++));

@@ -86,7 +86,7 @@ final class Operations {
                     "a key has spaces around it: first look it up in double quotes, spaces and"
                             + " all; if that is open and the key was sent bare, leave the spaces out");
         }
-        String key = Keys.parse(new AsciiString(text.getBytes(UTF_8), false));
+        String key = Keys.parseInPath(new AsciiString(text.getBytes(UTF_8), false));
         if (key == null) {
             throw Problem.INVALID_FIELD.because("a key is " + Keys.RULE);
         }

@@ -173,10 +173,8 @@ final class Call extends Timers.Timer {
         release();
     }
 
-    void leftSilentGateway(Send send) {
-        if (send.reason == Reason.CLIENT) {
-            owner.moved(this);
-        }
+    void leftSilentGateway() {
+        owner.moved(this);
     }
 
     void unreachable(Send send, long now) {

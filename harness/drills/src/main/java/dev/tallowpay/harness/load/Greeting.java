@@ -54,7 +54,12 @@ final class Greeting extends Timers.Timer {
         if (!over) {
             over = true;
             cancel();
-            call.next(call.retrying.greeted(welcome, System.nanoTime()));
+            int asked = call.retrying.gateway();
+            boolean again = call.retrying.greeted(welcome, System.nanoTime());
+            if (welcome == Welcome.NONE && call.retrying instanceof OurRetrying ours && ours.gateway() != asked) {
+                call.leftSilentGateway();
+            }
+            call.next(again);
         }
     }
 }

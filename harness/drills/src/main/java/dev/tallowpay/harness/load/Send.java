@@ -111,7 +111,9 @@ final class Send extends Timers.Timer implements Exchange {
     void giveUp() {
         abandon.run();
         lost();
-        call.leftSilentGateway(this);
+        if (reason == Reason.CLIENT) {
+            call.leftSilentGateway();
+        }
     }
 
     @Override

@@ -181,16 +181,16 @@ class LoadGeneratorTest {
     @Test
     void aDeviceThatHasLeftAFrozenGatewayBeginsNoCallThere() throws Exception {
         Population one = new Population(
-                "one", 1, Patience.of(Duration.ofSeconds(20)), OURS.deadline(), new Client.Ours(), Link.IDEAL);
+                "one", 1, Patience.of(Duration.ofSeconds(17)), Duration.ofSeconds(17), new Client.Ours(), Link.IDEAL);
         var thaw = new CompletableFuture<Reply>();
         try (MockGateway frozen = new MockGateway(_ ->
-                        thaw.completeOnTimeout(DECLINED, 21, TimeUnit.SECONDS).join());
+                        thaw.completeOnTimeout(DECLINED, 19, TimeUnit.SECONDS).join());
                 MockGateway other = new MockGateway(_ -> DECLINED)) {
             List<Request> requests =
-                    run(Stream.steady("few", one, 10, Mix.CHECKOUT), Duration.ofSeconds(22), frozen.url(), other.url());
+                    run(Stream.steady("few", one, 10, Mix.CHECKOUT), Duration.ofSeconds(19), frozen.url(), other.url());
 
             long leftUs = requests.stream()
-                    .filter(request -> request.getAttempts(0).getGateway() == 0)
+                    .filter(request -> request.getAttempts(0).getStatus() == 0)
                     .mapToLong(request -> request.getPlannedUs()
                             + request.getAttempts(0).getWaitUs()
                             + request.getAttempts(0).getTookUs())

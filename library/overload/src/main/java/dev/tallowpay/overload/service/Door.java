@@ -84,6 +84,11 @@ public final class Door {
         return new Errand(clock, request.budgetNanos() < Request.UNBOUNDED ? deadlineOf(request) : null, retry, probe);
     }
 
+    /** If so, it books no retries, and the lack of a ticket is no reason to forbid one. */
+    public boolean observing() {
+        return position.observing();
+    }
+
     /** The value of {@link Fields#RETRY_SHARE} for a reply. */
     public String retryShare() {
         return Float.toString((float) desk.share());

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
     private final QueueTimer timer;
     private final ErrandScope scope;
     private final long startedAt = System.nanoTime();
-    private final AtomicBoolean judged = new AtomicBoolean();
+    private final Object judging = new Object();
     private volatile long readyAt = startedAt;
     private volatile Stay.@Nullable Admitted stay;
     private volatile boolean closed;
@@ -174,24 +173,34 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
 
     /** Returns whether the handler may start. If not, the call has been refused. */
     private boolean enter() {
-        if (judged.getAndSet(true)) {
-            return stay != null;
-        }
-        Stay decision = door.enter(request, timer.queuedNanos(closed ? System.nanoTime() : readyAt));
-        if (decision instanceof Stay.Refused refused) {
-            closed = true;
-            turnedAway = true;
+        Stay.Refused refused = judge();
+        if (refused != null) {
             Status status = Wire.status(refused.trouble()).withDescription("refused before the handler started");
             refuse(status, refused.hint(), new Metadata());
-        } else if (decision instanceof Stay.Admitted admitted) {
-            scope.begin(admitted);
-            stay = admitted;
-            timer.whenClosed(admitted::abandoned);
-            if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
-                admitted.leaveTheLimit();
-            }
         }
         return stay != null;
+    }
+
+    /** A thread that comes second waits for the decision. Only the first is given the refusal to send. */
+    private Stay.@Nullable Refused judge() {
+        synchronized (judging) {
+            if (stay != null || turnedAway) {
+                return null;
+            }
+            Stay decision = door.enter(request, timer.queuedNanos(closed ? System.nanoTime() : readyAt));
+            if (decision instanceof Stay.Admitted admitted) {
+                scope.begin(admitted);
+                stay = admitted;
+                timer.whenClosed(admitted::abandoned);
+                if (getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
+                    admitted.leaveTheLimit();
+                }
+                return null;
+            }
+            closed = true;
+            turnedAway = true;
+            return (Stay.Refused) decision;
+        }
     }
 
     private void onErrand(Runnable callback) {
@@ -226,7 +235,9 @@ final class GuardedServerCall<Q, A> extends ForwardingServerCall.SimpleForwardin
 
     private void refuse(Status status, Hint hint, Metadata trailers) {
         String wait = Long.toString(TimeUnit.NANOSECONDS.toMillis(hint.retryAfterNanos()));
-        Wire.set(trailers, Wire.PUSHBACK_MS, hint.ticket() == null ? Wire.DO_NOT_RETRY : wait);
+        if (!door.observing()) {
+            Wire.set(trailers, Wire.PUSHBACK_MS, hint.ticket() == null ? Wire.DO_NOT_RETRY : wait);
+        }
         Wire.set(trailers, Fields.RETRY_TICKET, hint.ticket());
         Wire.set(trailers, Fields.RETRY_SHARE, door.retryShare());
         super.close(status, trailers);

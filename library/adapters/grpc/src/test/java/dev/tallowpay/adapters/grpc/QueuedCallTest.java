@@ -2,9 +2,12 @@ package dev.tallowpay.adapters.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallowpay.overload.Clock;
+import dev.tallowpay.overload.service.Door;
 import dev.tallowpay.overload.service.Fields;
 import dev.tallowpay.overload.service.Meters;
 import dev.tallowpay.overload.service.Position;
+import dev.tallowpay.overload.service.Request;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -16,6 +19,8 @@ import io.grpc.Status;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +77,51 @@ class QueuedCallTest {
                 }));
 
         assertThat(seen).containsExactly("closed as CANCELLED");
+    }
+
+    @Test
+    void aCloseFromAnotherThreadIsSentThoughTheCallIsJustBeingJudged() throws Exception {
+        var closer = new AtomicReference<Thread>();
+        Clock interleaving = () -> {
+            Thread other = closer.getAndSet(null);
+            if (other != null) {
+                other.start();
+                while (other.getState() == Thread.State.RUNNABLE) {
+                    Thread.onSpinWait();
+                }
+            }
+            return System.nanoTime();
+        };
+        var headers = new Metadata();
+        var call = arrive("alice", headers)
+                .call(() -> new GuardedServerCall<>(
+                        new Call(MethodType.UNARY, false),
+                        new Door(Position.INNER, interleaving),
+                        Request.of(name -> null, System.nanoTime()),
+                        Objects.requireNonNull(QueueTimer.of(headers))));
+        ServerCall.Listener<InputStream> events = call.start((same, its) -> new ServerCall.Listener<>() {}, headers);
+        var closing = new Thread(() -> call.close(Status.UNAVAILABLE, new Metadata()));
+        closer.set(closing);
+
+        events.onHalfClose();
+        closing.join();
+
+        assertThat(seen).containsExactly("closed as UNAVAILABLE");
+    }
+
+    @Test
+    void aGuardThatOnlyObservesForbidsNoRetry() {
+        var trailers = new Metadata();
+        var observer = new DoorInterceptor(Position.EDGE.observeOnly(), Meters.NONE);
+
+        arrive("alice", new Metadata())
+                .run(() -> observer.interceptCall(new Call(MethodType.UNARY, false), new Metadata(), (call, its) -> {
+                    call.close(Status.UNAVAILABLE, trailers);
+                    return new ServerCall.Listener<>() {};
+                }));
+
+        assertThat(seen).containsExactly("closed as UNAVAILABLE");
+        assertThat(Wire.get(trailers, Wire.PUSHBACK_MS)).isNull();
     }
 
     private Context.CancellableContext arrive(String user, Metadata headers) {

@@ -12,4 +12,4 @@ While the loss is not accepted, the group says nothing of a missing credit: newe
 
 **Test.** `PaidAgainTest`, which also holds a credit up.
 
-**Cost.** A replay that has waited a quarter of a second makes its ledger ask all groups for their progress, as a reader of events does. The proof takes up to 3 s. The Java client does not show the new member.
+**Cost.** A replay that has waited a quarter of a second makes its ledger ask all groups for their progress, as a reader of events does. The proof takes up to 3 s.

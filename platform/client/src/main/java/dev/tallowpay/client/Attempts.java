@@ -141,7 +141,7 @@ final class Attempts<T> {
         CompletableFuture<Answer> sent = connection.send(
                 request.method(),
                 request.target().text(),
-                headers(authorization, sentAt),
+                headers(connection, authorization, sentAt),
                 request.body(),
                 request.target().longPoll());
         long patience = intention().patienceNanos(System.nanoTime()) + graceNanos;
@@ -159,10 +159,17 @@ final class Attempts<T> {
         });
     }
 
-    private Map<String, String> headers(String authorization, long now) {
+    /** An idle long poll is answered at its deadline, so that must leave time for the way there and back. */
+    private long deadlineMillis(HttpConnection connection, long now) {
+        long whole = intention().deadlineMillis(now);
+        long onTheLink = request.target().longPoll() ? TimeUnit.NANOSECONDS.toMillis(connection.dialNanos()) : 0;
+        return whole - Math.min(onTheLink, whole / 2);
+    }
+
+    private Map<String, String> headers(HttpConnection connection, String authorization, long now) {
         Map<String, String> headers = new LinkedHashMap<>();
         headers.put("Authorization", authorization);
-        headers.put("Deadline-Ms", Long.toString(intention().deadlineMillis(now)));
+        headers.put("Deadline-Ms", Long.toString(deadlineMillis(connection, now)));
         headers.put("Patience-Ms", Long.toString(intention().patienceMillis(now)));
         headers.put("Attempt", Integer.toString(intention().number()));
         if (!request.body().isEmpty()) {
@@ -215,7 +222,7 @@ final class Attempts<T> {
     private void askForRoom(HttpConnection connection) {
         await(
                 connection.askForRoom(),
-                Math.min(Welcome.REPLY_WITHIN_NANOS, intention().patienceNanos(System.nanoTime())),
+                Math.min(connection.replyWithinNanos(), intention().patienceNanos(System.nanoTime())),
                 (welcome, timeout) ->
                         next(intention().greeted(timeout == null ? welcome : Welcome.NONE, System.nanoTime(), random)));
     }

@@ -79,7 +79,20 @@ public final class Messages {
 
     public record Refund(String orderId, long amount, String requestId) {}
 
-    public record TopUp(String shopper, long amount, String requestId) {}
+    /**
+     * A shopper's credit.
+     *
+     * @param creditLost whether it went with lost history, and will never arrive. If so, top up again under a new key
+     */
+    public record TopUp(String shopper, long amount, String requestId, Boolean creditLost) {
+        public TopUp {
+            creditLost = Objects.requireNonNullElse(creditLost, false);
+        }
+
+        public TopUp(String shopper, long amount, String requestId) {
+            this(shopper, amount, requestId, false);
+        }
+    }
 
     public record Payout(String operator, long amount, String requestId) {}
 
@@ -159,12 +172,18 @@ public final class Messages {
      *     other_account} if it gave a token of another account than before
      * @param detail for people; empty if a proxy gave none
      * @param total for {@code total_differs}, the total at the prices of that moment
+     * @param sku for {@code out_of_stock}, the product
      */
     public record Problem(
             int status,
             String code,
             String detail,
-            @Nullable Long total) {
+            @Nullable Long total,
+            @Nullable String sku) {
+        public Problem(int status, String code, String detail, @Nullable Long total) {
+            this(status, code, detail, total, null);
+        }
+
         public Problem {
             detail = Objects.requireNonNullElse(detail, "");
         }

@@ -212,6 +212,20 @@ class TallowpayClientTest {
     }
 
     @Test
+    void aLongPollOnASlowLinkLeavesTimeForItsAnswer() throws Exception {
+        try (ScriptedGateway far = ScriptedGateway.droppingTheFirstDial(REFUSED)) {
+            var settings = ClientSettings.of(List.of(far.url()), () -> "token");
+            new TallowpayClient(new Gateways(settings, rigged(Duration.ZERO)))
+                    .awaitEvents("", 1, Duration.ofSeconds(30))
+                    .send();
+
+            var headers = far.requests.get(0).headers();
+            assertThat(Long.parseLong(headers.get("Deadline-Ms")))
+                    .isLessThan(Long.parseLong(headers.get("Patience-Ms")));
+        }
+    }
+
+    @Test
     void aLongPollIsNoSilence() throws Exception {
         try (ScriptedGateway holding = new ScriptedGateway(SAY_NOTHING, PAID);
                 ScriptedGateway other = new ScriptedGateway(PAID)) {

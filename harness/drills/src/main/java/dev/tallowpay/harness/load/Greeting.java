@@ -20,7 +20,7 @@ final class Greeting extends Timers.Timer {
             new Connecting(
                             call,
                             connection -> {
-                                asked(System.nanoTime());
+                                asked(System.nanoTime(), connection.replyWithinNanos());
                                 connection.askForRoom(this::replied);
                             },
                             call::next)
@@ -31,14 +31,14 @@ final class Greeting extends Timers.Timer {
         if (shared.refusesSince(now)) {
             call.next(call.retrying.unreachable(now));
         } else {
-            asked(now);
+            asked(now, Welcome.REPLY_WITHIN_NANOS);
             shared.askForRoom(this::replied);
         }
     }
 
-    private void asked(long now) {
+    private void asked(long now, long withinNanos) {
         askedAt = now;
-        call.lane.timers.set(this, now + Welcome.REPLY_WITHIN_NANOS);
+        call.lane.timers.set(this, now + withinNanos);
     }
 
     private void replied(boolean room) {

@@ -201,8 +201,14 @@ public abstract class Connection {
         return owner().transport.nanos() - begunAt;
     }
 
-    /** How long the dial took. */
-    final long dialNanos() {
+    /** How long to wait for the reply to a question for room: longer on a link whose dial was slow too. */
+    public final long replyWithinNanos() {
+        long usual = Welcome.REPLY_WITHIN_NANOS;
+        return Math.max(usual, Math.min(dialNanos + usual / 2, 3 * usual));
+    }
+
+    /** How long the dial took, which is at least a round trip. */
+    public final long dialNanos() {
         return dialNanos;
     }
 

@@ -9,7 +9,7 @@ public enum Welcome {
     NO_ROOM,
     /** The peer does not know the question, as a proxy does not. */
     UNSAID,
-    /** No reply within {@link #REPLY_WITHIN_NANOS}. */
+    /** No reply within {@link Connection#replyWithinNanos}. */
     NONE,
     /** No connection could be made, or it closed. */
     CLOSED;

@@ -15,6 +15,7 @@ import io.netty.resolver.NoopAddressResolverGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ final class Dialing extends ChannelInitializer<Channel> {
 
     /** Whether the peer has just refused HTTP/2. */
     private boolean replied;
+
+    private int addresses = 1;
+    private int refusals;
 
     Dialing(HttpTransport transport, HttpConnection connection, Endpoint endpoint) {
         this.transport = transport;
@@ -56,7 +60,9 @@ final class Dialing extends ChannelInitializer<Channel> {
 
     private InetSocketAddress address() throws UnknownHostException {
         if (proxy == null) {
-            return new InetSocketAddress(InetAddress.getByName(endpoint.host()), endpoint.port());
+            InetAddress[] all = InetAddress.getAllByName(endpoint.host());
+            addresses = all.length;
+            return new InetSocketAddress(all[Math.floorMod(connection.turn(), addresses)], endpoint.port());
         }
         return endpoint.secure() ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()) : proxy;
     }
@@ -73,9 +79,13 @@ final class Dialing extends ChannelInitializer<Channel> {
         connected.addListener(done -> {
             if (done.isSuccess()) {
                 shakeHands();
+            } else if (done.cause() instanceof ConnectTimeoutException) {
+                connection.fail(Dial.TIMED_OUT, done.cause());
+            } else if (++refusals < addresses && !(done.cause() instanceof ClosedChannelException)) {
+                connection.passToNextAddress();
+                start();
             } else {
-                boolean timedOut = done.cause() instanceof ConnectTimeoutException;
-                connection.fail(timedOut ? Dial.TIMED_OUT : Dial.REFUSED, done.cause());
+                connection.fail(Dial.REFUSED, done.cause());
             }
         });
     }
@@ -112,8 +122,7 @@ final class Dialing extends ChannelInitializer<Channel> {
     }
 
     private void again() {
-        var next = new Dialing(transport, connection, endpoint);
-        next.replied = true;
-        next.start();
+        replied = true;
+        start();
     }
 }

@@ -16,6 +16,9 @@ final class Endpoint {
     /** Whether the peer speaks only HTTP/1.1, as many proxies do. */
     boolean http1;
 
+    /** Counts round the addresses of its name, and moves on when a dial fails. */
+    int turn;
+
     Endpoint(URI url) {
         this.url = URI.create(url.toASCIIString());
     }

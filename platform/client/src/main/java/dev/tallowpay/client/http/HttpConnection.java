@@ -62,9 +62,13 @@ public final class HttpConnection extends Connection {
     private boolean leaving;
     private boolean proxied;
 
+    /** The {@link Endpoint#turn} of the address that is dialed. */
+    private int turn;
+
     HttpConnection(int gateway, Endpoint endpoint) {
         super(gateway);
         this.endpoint = endpoint;
+        this.turn = endpoint.turn;
     }
 
     /** Why the dial failed. */
@@ -185,6 +189,14 @@ public final class HttpConnection extends Connection {
         }
     }
 
+    int turn() {
+        return turn;
+    }
+
+    void passToNextAddress() {
+        endpoint.turn = ++turn;
+    }
+
     void fail(Dial how, Throwable why) {
         failure = why;
         end(how);
@@ -192,6 +204,9 @@ public final class HttpConnection extends Connection {
 
     private void end(Dial how) {
         leaving = true;
+        if (dialing()) {
+            passToNextAddress();
+        }
         dialed(how);
         if (channel != null) {
             channel.close();
@@ -300,7 +315,7 @@ public final class HttpConnection extends Connection {
         @Override
         public void channelInactive(ChannelHandlerContext context) {
             if (!replaced) {
-                dialed(Dial.BROKEN_OFF);
+                end(Dial.BROKEN_OFF);
                 ended();
                 questions.closed();
             }

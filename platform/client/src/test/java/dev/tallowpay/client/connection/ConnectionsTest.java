@@ -9,6 +9,8 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One device in simulated time. */
 class ConnectionsTest implements Transport<ConnectionsTest.Fake> {
@@ -171,6 +173,16 @@ class ConnectionsTest implements Transport<ConnectionsTest.Fake> {
         assertThat(first).containsExactly(Dial.TIMED_OUT);
         assertThat(device.toAny(dials.get(0).gateway())).isSameAs(dials.get(1));
         assertThat(dials).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000", "2, 2500", "10, 3000"})
+    void aSlowLinkGetsLongerToReplyToAQuestion(int dialSeconds, long millis) {
+        Fake own = atHome();
+        pass(dialSeconds);
+        own.dialed(Dial.OPENED);
+
+        assertThat(own.replyWithinNanos()).isEqualTo(millis * 1_000_000);
     }
 
     @Test

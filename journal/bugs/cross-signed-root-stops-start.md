@@ -6,8 +6,11 @@
 
 **Cause.** [The check for an expired intermediate](ops-expired-intermediate-starts.md) knows only self-signed roots.
 
-**Still open.** A cross-signed root has the same form as an intermediate. Only the callers' trust stores tell them apart, and a node cannot see those.
-The check stays, since the older bug was worse: gateways were ready while no caller could connect, so a rolling restart went through all of them. This one stops at the first gateway, and needs an authority that signs with its root.
-The error now names the way out, which is to remove that certificate from the file.
+**Fix.** An expired issuer stops no start if the JVM's trust store has a valid root with its name and key. That store has the public roots, and `-Djavax.net.ssl.trustStore` adds a private one.
 
-**Test.** `CertificateWatchTest.anExpiredCrossSignatureOfTheIssuingRootStillStopsAStartUntilItIsRemoved`, which passes for as long as the bug shows.
+**What no rule can do.** A cross-signed root has the same form as an intermediate: the holder of an intermediate's key can make it one by signing a root, and no byte of the file changes. So without the root, a rule that starts with the one starts with the other.
+There the refusal stays, and names the way out. The older bug was worse: gateways were ready while no caller could connect, so a rolling restart went through all of them.
+
+**What failed.** Accepting a root that follows its cross-signature in the same file. The TLS library does not load such a chain.
+
+**Test.** `CertificateWatchTest.anExpiredCrossSignatureOfTheIssuingRootStopsAStartOnlyIfTheRootIsUnknown`.

@@ -15,6 +15,6 @@ A gateway now changes its issuers on its loop, so `SignIn` reads its files and m
 
 **Cost.** Other providers' calls that are in flight at a removal get 503.
 
-**What remains.** A store group that is cut off from the control group together with the gateway serves on, since the count is in the view and not in its log. Quotes do not reach the store.
+**What remains.** Quotes do not reach the store. A store group that was cut off together with the gateway [was a bug of its own](ops-removed-issuer-returns.md).
 
 **Test.** `TokenFloorTest.aGatewayThatHasNotHeardOfAnIssuersRemovalGetsNothingForProvidersTokens`, and `ProviderSignInTest`.

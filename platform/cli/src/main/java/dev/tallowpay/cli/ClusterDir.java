@@ -133,8 +133,8 @@ final class ClusterDir {
                 }
                 if (look == LOOKS_FOR_THE_SAME_EDIT && needsThisHost.test(status.get())) {
                     System.err.println(
-                            "The other hosts run with the earlier topology, so this one starts with it too. Unless they have the same edit, run 'apply' afterwards.");
-                    return folder().topologies().inForce();
+                            "The other hosts run with the earlier topology, so this one starts with its shape. Unless they have the same edit, run 'apply' afterwards.");
+                    return folder().locked(() -> folder().topologies().takeSettingsOf(wanted));
                 }
                 if (look == LOOKS_FOR_THE_SAME_EDIT || open().anyRunning()) {
                     throw new InputException(

@@ -101,9 +101,13 @@ public record Blueprint(
         return MapImport.ofBackup(Objects.requireNonNullElse(slots, shards + " "), shards, openingCredit);
     }
 
+    boolean has(Folder folder, Path... files) {
+        return List.of(files).stream().allMatch(file -> secrets.containsKey(name(folder, file)));
+    }
+
     /** Writes these files, if it has them all. */
     void putBack(Folder folder, Path... files) {
-        if (List.of(files).stream().allMatch(file -> secrets.containsKey(name(folder, file)))) {
+        if (has(folder, files)) {
             for (Path file : files) {
                 folder.write(file, Base64.getDecoder().decode(secrets.get(name(folder, file))));
             }

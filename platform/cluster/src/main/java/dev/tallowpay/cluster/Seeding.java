@@ -9,6 +9,7 @@ import dev.tallowpay.cluster.folder.Privacy;
 import dev.tallowpay.cluster.layout.FirstLayout;
 import dev.tallowpay.cluster.layout.Slot;
 import dev.tallowpay.cluster.migrate.Migration;
+import dev.tallowpay.cluster.secrets.Certificates;
 import dev.tallowpay.cluster.secrets.Secrets;
 import dev.tallowpay.control.plan.Charters;
 import dev.tallowpay.control.wire.ClusterState;
@@ -16,6 +17,7 @@ import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.files.Folders;
+import dev.tallowpay.node.KeyFiles;
 import dev.tallowpay.store.folder.DataFolder;
 import dev.tallowpay.store.folder.LineageFile;
 import java.io.IOException;
@@ -64,6 +66,9 @@ public final class Seeding implements AutoCloseable {
             Topology topology = folder.initialised()
                     ? folder.topologies().inForce()
                     : create(folder, blueprint).topology();
+            if (takesAuthority(folder, blueprint)) {
+                exchangeAuthority(folder, blueprint, topology);
+            }
             install(folder, topology, blueprint, cut, time);
             host.ifPresent(folder::setHost);
             Cluster whole = Cluster.open(dir);
@@ -176,10 +181,29 @@ public final class Seeding implements AutoCloseable {
                     folder.dir()
                             + " is half restored from a backup with another topology, or of another cluster; restore into a new folder");
         }
-        if (!folder.initialised()) {
+        if (!folder.initialised() || takesAuthority(folder, blueprint)) {
             mark.write(own, 0);
             mark.force(true);
         }
+    }
+
+    /** Without the authority's key, a folder's certificates are the operator's. */
+    private static boolean takesAuthority(Folder folder, Blueprint blueprint) {
+        KeyFiles authority = folder.authority();
+        return folder.topologies().inForce().tls()
+                && Files.exists(authority.key())
+                && blueprint.has(folder, authority.certificate(), authority.key());
+    }
+
+    /** Clients trust the backup's authority, and not the one that {@code init} has made. */
+    private static void exchangeAuthority(Folder folder, Blueprint blueprint, Topology topology) {
+        folder.delete(folder.linkIdentity().certificate());
+        if (topology.gatewayCertificate() == null) {
+            folder.delete(folder.gatewayIdentity(topology).certificate());
+        }
+        blueprint.putBack(
+                folder, folder.authority().certificate(), folder.authority().key());
+        Certificates.provide(folder, topology);
     }
 
     private static boolean hasBeenUsed(Folder folder) throws IOException {

@@ -100,6 +100,13 @@ public record Topology(
         return with(changed, hosts, gatewayCertificate, shared());
     }
 
+    /** The tier keeps its size, and its nodes are launched as the other topology says. */
+    public Topology withSettingsOf(Topology other, Tier tier) {
+        Topology next = withTier(
+                tier, other.tier(tier).withNodes(tier(tier).nodes(), tier(tier).spare()));
+        return tier == Tier.GATEWAY && tls == other.tls ? next.withGatewayCertificate(other.gatewayCertificate) : next;
+    }
+
     /** Gives each slot a loopback address of its own, so that a packet filter can tell the nodes apart. */
     public Topology withAddressPerNode() {
         List<Host> own = new ArrayList<>();
@@ -118,7 +125,7 @@ public record Topology(
         return with(tiers, next, gatewayCertificate, shared());
     }
 
-    public Topology withGatewayCertificate(KeyFiles files) {
+    public Topology withGatewayCertificate(@Nullable KeyFiles files) {
         return with(tiers, hosts, files, shared());
     }
 

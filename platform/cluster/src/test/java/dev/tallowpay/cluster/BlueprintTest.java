@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallowpay.cluster.folder.Folder;
+import dev.tallowpay.cluster.secrets.CertificateChecks;
 import dev.tallowpay.control.state.Views;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
@@ -131,6 +132,24 @@ class BlueprintTest {
         assertThat(Cluster.open(dir.resolve("b")).view()).isEqualTo(charter);
         assertThat(Views.sameCluster(Cluster.open(dir.resolve("c")).view().getIdentity(), charter.getIdentity()))
                 .isFalse();
+    }
+
+    @Test
+    void aFolderFromInitGetsTheAuthorityThatClientsTrustUnlessItsCertificatesAreTheOperators() throws IOException {
+        Cluster prod = init("prod", "tls: true");
+        Cluster fresh = Cluster.init(dir.resolve("fresh"), prod.topology());
+        Cluster managed = Cluster.init(dir.resolve("managed"), prod.topology());
+        Files.delete(managed.folder().authority().key());
+        String operators = Files.readString(managed.authorityFile());
+
+        for (Cluster target : List.of(fresh, fresh, managed)) {
+            Seeding.begin(target.dir(), Blueprint.of(prod), "1", CUT, Optional.empty())
+                    .close();
+            CertificateChecks.requireOneSet(target.folder(), target.topology());
+        }
+
+        assertThat(fresh.authorityFile()).hasSameBinaryContentAs(prod.authorityFile());
+        assertThat(managed.authorityFile()).hasContent(operators);
     }
 
     @Test

@@ -67,6 +67,11 @@ public final class StoreRole implements Role {
         return new StoreRole(node, new GroupView(view, self), settings);
     }
 
+    /** Need not wait for the view's roster. */
+    public void takeIssuerRemovals(ClusterState view) {
+        group.hearOfIssuerRemovals(view.getSpec().getIssuerRemovals());
+    }
+
     public void follow(ClusterState view) {
         group.follow(view);
     }

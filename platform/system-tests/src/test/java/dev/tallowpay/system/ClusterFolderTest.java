@@ -85,10 +85,16 @@ class ClusterFolderTest extends CommandTest {
         Cluster.open(c).killAll();
         Files.writeString(
                 c.resolve("topology.yaml"),
-                Cluster.open(c).topology().withNodes(Map.of(Tier.PRICING, 2)).text());
+                Cluster.open(c)
+                        .topology()
+                        .withNodes(Map.of(Tier.PRICING, 2))
+                        .text()
+                        .replaceAll("heap_mib: [0-9]+", "heap_mib: 200"));
 
         assertThat(tallowpay("up", "--dir", c).ok()).contains("Taking writes");
 
+        long ledger = Cluster.open(c).pid(Cluster.open(c).slot("ledger-0")).orElseThrow();
+        assertThat(Files.readString(Path.of("/proc/" + ledger + "/cmdline"))).contains("-Xmx200m");
         assertThat(Cluster.open(c)
                         .folder()
                         .topologies()

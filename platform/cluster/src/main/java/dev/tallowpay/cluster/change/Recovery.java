@@ -3,12 +3,18 @@ package dev.tallowpay.cluster.change;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.InputException;
+import dev.tallowpay.cluster.Topology;
+import dev.tallowpay.cluster.TopologyWriter;
 import dev.tallowpay.cluster.folder.Manifest;
+import dev.tallowpay.cluster.folder.TopologyFiles;
 import dev.tallowpay.cluster.layout.ControlDaemon;
 import dev.tallowpay.cluster.layout.Daemon;
+import dev.tallowpay.cluster.layout.TopologySpec;
 import dev.tallowpay.cluster.process.Launching;
 import dev.tallowpay.cluster.remote.AdminClient;
 import dev.tallowpay.cluster.remote.ControlSession;
+import dev.tallowpay.control.wire.ClusterState;
+import dev.tallowpay.control.wire.Spec;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.locks.LockSupport;
@@ -33,7 +39,7 @@ public record Recovery(Cluster cluster, Consumer<String> progress) {
                 "this host's agent to start",
                 () -> AdminClient.get(agent, "/livez").isPresent());
         try (ControlSession session = new ControlSession(cluster)) {
-            cluster.learn(session.bootstrap(bootstrap -> bootstrap.recover(cluster.view())));
+            cluster.learn(session.bootstrap(bootstrap -> bootstrap.recover(cluster.view(), this::withoutIssuers)));
             progress.accept("The hosts that answer have the new identity, and restart their nodes");
             await(
                     "the new control group's leader",
@@ -41,6 +47,21 @@ public record Recovery(Cluster cluster, Consumer<String> progress) {
         }
         await("this host's nodes to restart", this::nodesHaveRestarted);
         Manifest.write(cluster);
+    }
+
+    private Spec withoutIssuers(ClusterState view) {
+        Spec spec = view.getSpec();
+        TopologyFiles files = cluster.folder().topologies();
+        Topology before = cluster.folder().locked(() -> files.read(spec.getSettings()));
+        if (before.access().issuers().isEmpty()) {
+            return spec;
+        }
+        progress.accept(
+                "These issuers are left out, since the lost hosts may have removed them. Put those that you still"
+                        + " trust under 'issuers:' in topology.yaml, and run 'apply':");
+        before.access().issuers().forEach(issuer -> progress.accept("  - " + TopologyWriter.line(issuer)));
+        Topology after = before.withoutIssuers();
+        return TopologySpec.of(after, files.portableText(after), view, spec.getBasePort());
     }
 
     private boolean nodesHaveRestarted() {

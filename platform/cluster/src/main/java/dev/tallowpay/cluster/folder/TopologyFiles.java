@@ -4,6 +4,7 @@ import dev.tallowpay.cluster.InputException;
 import dev.tallowpay.cluster.Topology;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.node.KeyFiles;
+import dev.tallowpay.rpc.Tier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -68,6 +69,18 @@ public record TopologyFiles(Folder folder) {
         }
     }
 
+    /** Puts in force how the edit has nodes launched, and returns the result. The rest of it stays an edit. */
+    public Topology takeSettingsOf(Topology edit) {
+        Topology next = inForce();
+        for (Tier tier : Tier.values()) {
+            next = next.withSettingsOf(edit, tier);
+        }
+        if (!next.equals(inForce())) {
+            putInForceBesideEdit(next, specVersion());
+        }
+        return next;
+    }
+
     void putEditInForce(Topology topology) {
         write(topology, HEADING + specVersion() + EDITED);
     }
@@ -81,14 +94,20 @@ public record TopologyFiles(Folder folder) {
 
     /** The same, whatever is in force. */
     public void takeUp(ClusterState view) {
-        Path arrived = folder.dir().resolve(".arrived-topology");
-        folder.write(arrived, view.getSpec().getSettings());
-        Topology topology = Topology.loadRecorded(arrived);
+        Topology topology = read(view.getSpec().getSettings());
         if (isEdited() && !usersFileMeans(topology)) {
             folder.rename(usersFile(), Path.of(usersFile() + ".outdated"));
         }
         putInForce(topology, view.getSpecVersion());
+    }
+
+    /** Reads a {@link #portableText}. Call with the folder's lock. */
+    public Topology read(String text) {
+        Path arrived = folder.dir().resolve(".arrived-topology");
+        folder.write(arrived, text);
+        Topology topology = Topology.loadRecorded(arrived);
         folder.delete(arrived);
+        return topology;
     }
 
     /** Names the folder's own files from within it, so that the text holds in a folder that is renamed or copied. */

@@ -124,18 +124,25 @@ public record Migration(Folder folder) {
     }
 
     private void adopt(Topology settings, OldMap map, Consumer<String> notes) {
-        try (Rendezvous hosts =
-                new Rendezvous(describe(map.shape(settings, Map.of()), map), editedAddresses(), tls(settings))) {
+        OldFolder own = describe(map.shape(settings, Map.of()), map);
+        try (Rendezvous hosts = new Rendezvous(own, editedAddresses(), tls(settings))) {
             Optional<ClusterState> known = folder.view().read().or(() -> hosts.await(notes));
             OldFolders newest = hosts.folders();
+            TierSettings tiers = new TierSettings(folder.topologies(), own, newest, known);
+            Topology merged = tiers.mergeInto(settings);
             Topology topology = newest.map()
                     .shape(
-                            newest.gatewaySettings().map(settings::withShared).orElse(settings),
+                            newest.gatewaySettings().map(merged::withShared).orElse(merged),
                             known.map(Migration::zonesOf).orElseGet(newest::zones));
             if (!newest.agreeOnSettings()) {
                 notes.accept(
                         "The hosts differ in issuers, cors_origins or catch_up. The cluster keeps only the issuers and"
                                 + " origins that all hosts with gateways have, so check them in topology.yaml");
+            }
+            List<String> disputed = tiers.disputedIn(merged);
+            if (!disputed.isEmpty()) {
+                notes.accept("The hosts differ in the settings of " + disputed
+                        + ". From the next 'apply' on all have the same, so check them in topology.yaml");
             }
             ClusterState view = known.orElseGet(() -> charter(topology, newest));
             if (Keys.accepted(view.getTokenKeys()).stream()
@@ -144,9 +151,10 @@ public record Migration(Folder folder) {
                         folder.wrappingKey(),
                         Secrets.wrappingKeyFrom(newest.tokenKeys().getLast()));
             }
-            // With an earlier version, the view's settings take the place of this host's own.
+            // With an earlier version, the view's shape and shared settings take the place of this host's own.
             putInForce(topology, agrees(view, topology) ? view.getSpecVersion() : 0);
             folder.view().keep(view);
+            folder.topologies().takeSettingsOf(merged);
             folder.view().putPlan(view);
         }
     }
@@ -169,6 +177,7 @@ public record Migration(Folder folder) {
                 .setCluster(clusterId(salt()))
                 .addAllHosts(new TreeSet<>(new OwnHosts(folder.host()).among(topology.hosts())))
                 .setMap(map.text())
+                .setTopology(folder.topologies().portableText(topology))
                 .putAllNodeSettings(topology.shared().toMap())
                 .putAllZones(declaredZones())
                 .addAllTokenKeys(keys(folder.tokenKey()))

@@ -91,8 +91,12 @@ record OldMap(String text) {
     }
 
     List<String> gatewayHosts() {
+        return hostsOf(Tier.GATEWAY);
+    }
+
+    List<String> hostsOf(Tier tier) {
         return facts("node")
-                .filter(words -> words[1].equals(Tier.GATEWAY.label()) && !words[10].equals("spare"))
+                .filter(words -> words[1].equals(tier.label()) && !words[10].equals("spare"))
                 .map(words -> words[4])
                 .toList();
     }

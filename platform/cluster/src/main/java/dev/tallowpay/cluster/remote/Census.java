@@ -43,10 +43,11 @@ public final class Census {
                 .toList();
     }
 
-    /** Whether data is being copied, which takes as long as there is data. */
+    /** Whether data is being copied to a disk that takes it, which takes as long as there is data. */
     public boolean copying() {
         return answers.values().stream()
-                .anyMatch(facts -> facts.path("fetching_snapshot").asBoolean());
+                .anyMatch(facts -> facts.path("fetching_snapshot").asBoolean()
+                        && !facts.path("disk_failing").asBoolean());
     }
 
     /** Throws if a group is known to have lost history, for it then neither gives slots nor takes any. */

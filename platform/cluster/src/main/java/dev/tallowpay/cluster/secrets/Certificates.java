@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -64,19 +65,23 @@ public final class Certificates {
 
     private Certificates() {}
 
-    /** Makes what is missing, and replaces certificates that do not name exactly the topology's hosts. */
+    /** Makes what is missing, and replaces certificates that lack a host of the topology or of the folder's view. */
     public static void provide(Folder folder, Topology topology) {
         provide(folder, topology, Secrets.random().getBytes(UTF_8));
     }
 
     /** The seed is for the authority, if there is none. Hosts that use the same one trust each other's certificates */
     public static void provide(Folder folder, Topology topology, byte[] seed) {
-        GeneralNames names = new GeneralNames(topology.hosts().stream()
-                .map(Host::address)
-                .distinct()
-                .map(address -> new GeneralName(
-                        IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName, address))
-                .toArray(GeneralName[]::new));
+        // A host that the topology has dropped serves until its nodes have moved.
+        Stream<String> serving = folder.view().read().stream()
+                .flatMap(view -> view.getHostsList().stream())
+                .map(host -> host.getAddress());
+        GeneralNames names =
+                new GeneralNames(Stream.concat(topology.hosts().stream().map(Host::address), serving)
+                        .distinct()
+                        .map(address -> new GeneralName(
+                                IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName, address))
+                        .toArray(GeneralName[]::new));
         try {
             if (!Files.exists(folder.authority().certificate())) {
                 createAuthority(folder, keyPairOf(seed));
@@ -117,9 +122,7 @@ public final class Certificates {
         if (Files.exists(files.certificate())) {
             X509CertificateHolder existing = (X509CertificateHolder) readPem(files.certificate());
             // Without the authority's key, certificates are the operator's to issue.
-            if (!Files.exists(folder.authority().key())
-                    || names.equals(
-                            GeneralNames.fromExtensions(existing.getExtensions(), Extension.subjectAlternativeName))) {
+            if (!Files.exists(folder.authority().key()) || namesAll(existing, names)) {
                 return;
             }
         }
@@ -137,6 +140,11 @@ public final class Certificates {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, names);
         save(folder, files, pair, draft, signer);
+    }
+
+    private static boolean namesAll(X509CertificateHolder certificate, GeneralNames names) {
+        GeneralNames named = GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName);
+        return named != null && List.of(named.getNames()).containsAll(List.of(names.getNames()));
     }
 
     private static X509v3CertificateBuilder draft(X500Name subject, KeyPair pair)

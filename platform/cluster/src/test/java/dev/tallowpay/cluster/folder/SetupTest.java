@@ -68,6 +68,20 @@ class SetupTest {
     }
 
     @Test
+    void aHostThatIsLeavingKeepsItsAddressInTheCertificates() throws IOException, GeneralSecurityException {
+        String text =
+                "{gateway: 1, pricing: 1, ledger: 1, store: 3, tls: true, hosts: {%s, b: 127.0.0.3, c: 127.0.0.4}}";
+        Founded.from(Cluster.init(dir, topology(text.formatted("a: 127.0.0.2"))));
+
+        Cluster.init(dir, topology(text.formatted("d: 127.0.0.5")));
+
+        for (String file : List.of("tls/gateway.pem", "tls/node.pem")) {
+            assertThat(certificate(dir.resolve(file)).getSubjectAlternativeNames())
+                    .contains(List.of(7, "127.0.0.2"), List.of(7, "127.0.0.5"));
+        }
+    }
+
+    @Test
     void hostsThatEachTurnTlsOnTrustEachOtherUntilCertificatesAreReplaced()
             throws IOException, GeneralSecurityException {
         String text =

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.cluster.Cluster;
 import dev.tallowpay.cluster.ClusterException;
 import dev.tallowpay.cluster.Host;
+import dev.tallowpay.cluster.TierPlan;
 import dev.tallowpay.cluster.folder.Folder;
 import dev.tallowpay.cluster.layout.Ports;
 import dev.tallowpay.control.state.Keys;
@@ -14,9 +15,11 @@ import dev.tallowpay.control.wire.OldFolder;
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.gateway.auth.Issuer;
+import dev.tallowpay.rpc.Tier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -110,6 +113,47 @@ class MigrationTest {
             assertThat(migrated.topology().shards()).isEqualTo(3);
             assertThat(migrated.topology().access().issuers()).isEmpty();
             assertThat(migrated.tokenKey()).asString().isEqualTo(TOKEN_KEY);
+        }
+    }
+
+    @Test
+    void everyHostTakesATiersSettingsFromOneThatRunsIt() {
+        try (Ports.Lease lease = Ports.leaseAvoiding(64, new TreeSet<>())) {
+            String plain = TOPOLOGY.replace("1100", lease.basePort() + ", tls: false");
+            String tuned =
+                    plain.replace("gateway: 2", "gateway: {nodes: 2, heap_mib: %s, cpus: '0', jvm_flags: [-Dx=y]}");
+            Folder store = oldFolder("c", plain);
+            store.setHost("c");
+            OldFolder.Builder other = OldFolder.newBuilder()
+                    .setCluster(0xab)
+                    .setMap(OldMap.first(store.topologies().inForce(), lease.basePort())
+                            .text())
+                    .addTokenKeys(key("t"))
+                    .addLinkKeys(key("l"));
+            List<String> notes = new ArrayList<>();
+
+            try (Rendezvous a = new Rendezvous(
+                            other.clone()
+                                    .addHosts("a")
+                                    .setTopology(tuned.formatted(700))
+                                    .build(),
+                            Map.of(),
+                            null);
+                    Rendezvous b = new Rendezvous(
+                            other.addHosts("b")
+                                    .setTopology(tuned.formatted(900))
+                                    .build(),
+                            Map.of(),
+                            null);
+                    ExecutorService hosts = Executors.newVirtualThreadPerTaskExecutor()) {
+                List.of(a, b).forEach(host -> hosts.execute(() -> host.await(_ -> {})));
+                new Migration(store).run(notes::add);
+            }
+
+            assertThat(store.topologies().wanted().tier(Tier.GATEWAY))
+                    .extracting(TierPlan::heapMib, TierPlan::cpus, TierPlan::jvmFlags)
+                    .containsExactly(700, List.of(0), List.of("-Dx=y"));
+            assertThat(notes).anyMatch(note -> note.contains("differ in the settings of [gateway]"));
         }
     }
 

@@ -13,6 +13,7 @@ import dev.tallowpay.control.wire.Endpoint;
 import dev.tallowpay.control.wire.Host;
 import dev.tallowpay.control.wire.Request;
 import dev.tallowpay.control.wire.Response;
+import dev.tallowpay.control.wire.Spec;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,8 +72,9 @@ public final class Bootstrap {
      * again takes in the hosts that have come back since, unless they have gone on with the old cluster.
      *
      * @param known this host's view
+     * @param withoutIssuers as for {@link Charters#recover}
      */
-    public CompletableFuture<ClusterState> recover(ClusterState known) {
+    public CompletableFuture<ClusterState> recover(ClusterState known, Function<ClusterState, Spec> withoutIssuers) {
 
         List<Host> hosts = known.getHostsList();
 
@@ -82,7 +85,7 @@ public final class Bootstrap {
                     .filter(view -> Views.isNewer(view, known) || Views.succeeds(view, known))
                     .max(Comparator.comparingLong(ClusterState::getVersion));
             if (later.isPresent()) {
-                return recover(later.get());
+                return recover(later.get(), withoutIssuers);
             }
             List<Host> survivors = hosts.stream()
                     .filter(host -> views.containsKey(Cluster.endpoint(host)))
@@ -104,7 +107,7 @@ public final class Bootstrap {
                     .toList();
             return requireNoLeader(known).thenCompose(_ -> {
                 Set<String> names = own.stream().map(Host::getName).collect(Collectors.toSet());
-                return install(own, Charters.recover(withMarksOf(states, known), names, random));
+                return install(own, Charters.recover(withMarksOf(states, known), names, withoutIssuers, random));
             });
         });
     }

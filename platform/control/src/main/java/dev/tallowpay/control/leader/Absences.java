@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How long each replica has been missed by its own group's leader. That the control group cannot hear a replica proves
- * nothing. The count starts again whenever its group has no leader, and after a storm, when machines return one by one.
+ * How long each replica has been missed by its own group's leader, or its first copy has been stuck. That the control group
+ * cannot hear a replica proves nothing. The count starts again whenever its group has no leader, and after a storm, when
+ * machines return one by one.
  */
 final class Absences {
     private final Observations heard;
@@ -35,7 +36,7 @@ final class Absences {
         storm = isStorm(cluster);
         Map<Integer, Long> next = new HashMap<>();
         for (Node replica : cluster.nodes(Node::hasSeat)) {
-            if (!storm && hasLeader(replica) && !answersItsLeader(replica)) {
+            if (!storm && hasLeader(replica) && (!answersItsLeader(replica) || heard.isStuck(replica))) {
                 next.put(replica.getId(), missedSince.getOrDefault(replica.getId(), heard.now()));
             }
         }

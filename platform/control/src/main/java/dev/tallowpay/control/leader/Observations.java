@@ -122,6 +122,19 @@ final class Observations {
         return of(node).filter(Heartbeat::getReady).isPresent();
     }
 
+    /** Whether a replica's process runs, but its disk is full or failing, or does not even let it open. */
+    boolean cannotStore(Node replica) {
+        return of(replica)
+                .filter(beat -> !beat.hasReplica() || beat.getReplica().getDiskFailing())
+                .isPresent();
+    }
+
+    /** A copy to a disk that is full or failing may never end. */
+    boolean isStuck(Node node) {
+        return node.getStage() == Node.Stage.STARTING
+                && of(node).filter(beat -> beat.getReplica().getDiskFailing()).isPresent();
+    }
+
     /** How long neither its agent nor any of its nodes has been heard. */
     long silenceNanos(Host host) {
         return now() - hostHeardAt.getOrDefault(host.getName(), since);

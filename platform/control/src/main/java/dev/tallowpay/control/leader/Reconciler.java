@@ -25,6 +25,7 @@ final class Reconciler {
         jobs = List.of(
                 hosts::admit,
                 keys::advance,
+                new IssuerStep(heard)::finish,
                 replicas::finish,
                 replicas::repair,
                 nodes::list,

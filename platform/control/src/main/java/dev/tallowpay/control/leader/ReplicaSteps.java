@@ -47,7 +47,14 @@ record ReplicaSteps(Observations heard, Absences absences) {
     void repair(Draft draft) {
         for (Node holder : candidates(draft, 1)) {
             if (absences.isOverdue(draft, holder) && new Successors(draft, heard).choose(holder)) {
-                draft.because("repairing %s of %s", Cluster.name(holder), holder.getHost());
+                if (heard.cannotStore(holder)) {
+                    draft.put(draft.hostOf(holder).toBuilder().setLacksRoom(true));
+                }
+                if (heard.isStuck(holder)) {
+                    draft.because("giving up the copy of %s to %s", Cluster.name(holder), holder.getHost());
+                } else {
+                    draft.because("repairing %s of %s", Cluster.name(holder), holder.getHost());
+                }
                 return;
             }
         }
@@ -102,6 +109,7 @@ record ReplicaSteps(Observations heard, Absences absences) {
                     holder.getTier(),
                     to -> loads.getOrDefault(to.getName(), 0) + 1 < loads.getOrDefault(holder.getHost(), 0)
                             && heard.answers(to)
+                            && !to.getLacksRoom()
                             && chooser.spreadsAsWell(holder, to));
             if (emptier.isPresent()) {
                 move(draft, holder, emptier.get());
@@ -127,14 +135,9 @@ record ReplicaSteps(Observations heard, Absences absences) {
                 && cluster.groupOf(node).getStage() != Group.Stage.FOUNDING);
         long underWay = led.stream()
                 .filter(node -> node.getStage() == Node.Stage.STARTING && !absences.isOverdue(cluster, node))
-                .filter(node -> !isStuck(node))
+                .filter(node -> !heard.isStuck(node))
                 .count();
         return absences.storm() || underWay + copies > MAX_COPIES ? List.of() : led;
-    }
-
-    /** A copy to a disk that is full or failing may never end. */
-    private boolean isStuck(Node node) {
-        return heard.of(node).filter(beat -> beat.getReplica().getDiskFailing()).isPresent();
     }
 
     private static boolean isSettled(Cluster cluster, Group group) {

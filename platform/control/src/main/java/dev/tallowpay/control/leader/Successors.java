@@ -35,8 +35,12 @@ record Successors(Draft draft, Observations heard) {
             Seats.moveTo(draft, lost, spare.get());
             return true;
         }
+        List<Host> failed = draft.holdersOf(lost.getSeat()).stream()
+                .filter(holder -> holder.getId() == lost.getId() || heard.cannotStore(holder))
+                .map(draft::hostOf)
+                .toList();
         Optional<Host> host =
-                chooser.forSeat(group, seat, near.and(heard::answers).and(other -> !other.equals(draft.hostOf(lost))));
+                chooser.forSeat(group, seat, near.and(heard::answers).and(other -> !failed.contains(other)));
         host.ifPresent(chosen -> Seats.moveTo(draft, lost, chosen));
         return host.isPresent();
     }

@@ -21,6 +21,7 @@ import dev.tallowpay.control.wire.Spec;
 import dev.tallowpay.control.wire.Tier;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -92,8 +93,13 @@ public final class Charters {
      *
      * @param newest the newest view that could be found
      * @param survivors the names of the hosts that are left
+     * @param withoutIssuers makes the spec if the survivors may have missed an issuer's removal
      */
-    public static ClusterState recover(ClusterState newest, Set<String> survivors, RandomGenerator random) {
+    public static ClusterState recover(
+            ClusterState newest,
+            Set<String> survivors,
+            Function<ClusterState, Spec> withoutIssuers,
+            RandomGenerator random) {
         Draft draft = new Draft(newest);
         draft.edit()
                 .setFounded(false)
@@ -108,6 +114,10 @@ public final class Charters {
                         newest.getTokenKeys().getFloor())
                 + LEAP;
         Keys.put(draft, KeyKind.TOKEN, Keys.withFloor(newest.getTokenKeys(), key));
+        Spec spec = knowEveryRemoval(draft, survivors) ? newest.getSpec() : withoutIssuers.apply(newest);
+        if (!spec.equals(newest.getSpec())) {
+            Specs.adopt(draft, spec);
+        }
         draft.remove(draft.group(CONTROL_GROUP).orElseThrow());
         // One member needs no other host to be reachable. The group widens by itself once it leads.
         Host host = new HostChooser(draft)
@@ -122,6 +132,15 @@ public final class Charters {
                         .setSeat(Seat.newBuilder().setGroup(CONTROL_GROUP)),
                 host);
         return draft.edit().build();
+    }
+
+    /** A removal ends only when it has reached at least two replicas of each group. */
+    private static boolean knowEveryRemoval(Cluster cluster, Set<String> survivors) {
+        return cluster.storeGroups(group -> !cluster.isUnused(group)).stream()
+                .anyMatch(group -> cluster.replicas(group.getId()).stream()
+                                .filter(replica -> !survivors.contains(replica.getHost()))
+                                .count()
+                        < 2);
     }
 
     /**

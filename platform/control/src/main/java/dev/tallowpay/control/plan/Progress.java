@@ -47,6 +47,9 @@ public final class Progress {
 
     public static List<String> outstanding(Cluster cluster) {
         List<String> lines = new ArrayList<>();
+        if (cluster.state().getIssuerRemovedAt() != 0) {
+            lines.add("a store group has yet to confirm that an issuer is removed, and may serve its tokens");
+        }
         awaitedHosts(cluster).forEach(host -> lines.add("host %s has yet to join".formatted(host.getName())));
         for (Node node : cluster.nodes(_ -> true)) {
             if (node.getStage() != Node.Stage.SERVING || isMisplaced(cluster, node)) {
@@ -94,6 +97,12 @@ public final class Progress {
                             cluster.hostOf(route.callee()).getAddress(),
                             route.callee().getLinkPort()));
         }
+        status.getHeardList().stream()
+                .filter(beat -> beat.getReplica().getDiskFailing())
+                .flatMap(beat -> cluster.node(beat.getNode()).stream())
+                .filter(node -> node.getStage() == Node.Stage.STARTING)
+                .forEach(node -> lines.add(
+                        "the disk of %s on %s is full or failing".formatted(Cluster.name(node), node.getHost())));
         lines.addAll(outstanding(cluster));
         return lines;
     }

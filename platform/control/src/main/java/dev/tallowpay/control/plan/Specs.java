@@ -51,6 +51,9 @@ public final class Specs {
                     "a cluster can found %s store groups in its life, and this one has founded %s",
                     SlotTable.SLOTS,
                     draft.state().getNextGroup());
+            if (spec.getIssuerRemovals() > old.getIssuerRemovals()) {
+                draft.edit().setIssuerRemovedAt(draft.state().getVersion());
+            }
         }
         spec.getHostsList().forEach(host -> rename(draft, spec, host));
         List<Host> former = draft.state().getHostsList().stream()
@@ -146,7 +149,7 @@ public final class Specs {
             host.addTiers(Tier.CONTROL);
         }
         cluster.host(wanted.getName()).ifPresent(known -> {
-            if (wanted.getZone().isEmpty()) {
+            if (wanted.getZone().isEmpty() && !gainsStore(cluster, known, wanted)) {
                 host.setZone(known.getZone());
             }
             if (known.getJoined()) {
@@ -157,5 +160,13 @@ public final class Specs {
             }
         });
         return host.build();
+    }
+
+    /** Store hosts are dealt to the zones apart from the others. One that is taken back may still have its replicas. */
+    private static boolean gainsStore(Cluster cluster, Host known, Host wanted) {
+        return wanted.getTiersList().contains(Tier.STORE)
+                && !known.getTiersList().contains(Tier.STORE)
+                && cluster.nodes(Tier.STORE).stream()
+                        .noneMatch(node -> node.getHost().equals(known.getName()));
     }
 }

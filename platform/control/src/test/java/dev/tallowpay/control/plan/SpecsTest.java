@@ -70,17 +70,13 @@ final class SpecsTest {
         assertThat(draft.hosts(Tier.STORE)).extracting(Host::getZone).containsExactly("0", "2", "3", "1", "4");
     }
 
-    /** Expected to fail: see journal/bugs/ops-host-that-gains-store-shares-zone.md. It passes for as long as the bug shows. */
     @Test
-    void aHostThatGainsTheStoreStillSharesAZone() {
+    void aHostThatGainsTheStoreIsDealtAZoneAnew() {
         Spec.Builder before = Topologies.spec("a b c d", 1, 3);
         before.getHostsBuilder(3).clearTiers().addTiers(Tier.PRICING);
         Draft draft = new Draft(found(before));
         Specs.adopt(draft, Topologies.spec("a b c d", 1, 3).build());
-        assertThat(draft.hosts(Tier.STORE))
-                .extracting(Host::getZone)
-                .as("this known issue seems cured: expect four zones")
-                .containsExactly("0", "1", "2", "0");
+        assertThat(draft.hosts(Tier.STORE)).extracting(Host::getZone).containsExactly("0", "1", "2", "3");
     }
 
     @Test

@@ -225,4 +225,30 @@ final class RepairTest {
         sim.world.runFor(60 * SECONDS);
         assertThat(sim.program(sim.node("ledger-0"))).isEmpty();
     }
+
+    @Test
+    void aRepairThatIsStuckOnFullDisksMovesOnToAHostWithRoom() {
+        Sim sim = Sim.of(14, Topologies.spec("a:x b:y c:z d:x e:x f:x", 1, 3));
+        sim.store.group(0).withoutRoom.addAll(List.of("d", "e"));
+        sim.machine("a").destroy();
+
+        awaitRepairOf(sim, "a");
+
+        assertThat(sim.cluster().replicas(0)).extracting(Node::getHost).containsExactlyInAnyOrder("b", "c", "f");
+    }
+
+    @Test
+    void anApplyStopsEveningOutTowardsAFullDiskAndTheNextTriesAgain() {
+        Sim sim = Sim.of(15, Topologies.spec("a:x b:y c:z", 2, 3));
+        Spec.Builder grown = Topologies.spec("a:x b:y c:z d:x", 2, 3);
+        List<GroupModel> groups = List.of(sim.store.group(0), sim.store.group(1));
+        groups.forEach(group -> group.withoutRoom.add("d"));
+
+        sim.finish(sim.apply(grown));
+        assertThat(sim.cluster().nodes(Tier.STORE)).extracting(Node::getHost).doesNotContain("d");
+
+        groups.forEach(group -> group.withoutRoom.clear());
+        sim.finish(sim.apply(grown));
+        assertThat(sim.cluster().nodes(Tier.STORE)).extracting(Node::getHost).contains("d");
+    }
 }

@@ -182,7 +182,8 @@ final class Sim {
     }
 
     CompletableFuture<ClusterState> recover(String host) {
-        return command(machine(host), terminal -> terminal.bootstrap().recover(terminal.cache.view()));
+        return command(
+                machine(host), terminal -> terminal.bootstrap().recover(terminal.cache.view(), ClusterState::getSpec));
     }
 
     CompletableFuture<ClusterState> apply(Spec.Builder spec) {

@@ -18,6 +18,7 @@ import dev.tallowpay.control.wire.Spec;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The cases in which a cluster whose hosts each keep a map and the keys gives a wrong answer. */
@@ -134,8 +135,8 @@ final class WrongAnswersTest {
     @Test
     void aRecoveryFromAnotherThatNeverBeganNumbersItsKeyAboveThatOnes() {
         Sim sim = Sim.of(10, Topologies.spec("a", 1, 3));
-        ClusterState first = Charters.recover(sim.judge.latest(), Set.of("a"), sim.world.random);
-        ClusterState second = Charters.recover(first, Set.of("a"), sim.world.random);
+        ClusterState first = Charters.recover(sim.judge.latest(), Set.of("a"), ClusterState::getSpec, sim.world.random);
+        ClusterState second = Charters.recover(first, Set.of("a"), ClusterState::getSpec, sim.world.random);
 
         assertThat(second.getTokenKeys().getFloor())
                 .isGreaterThan(first.getTokenKeys().getFloor());
@@ -192,5 +193,50 @@ final class WrongAnswersTest {
                 .doesNotContain(
                         tokenKey(state).toStringUtf8(),
                         Keys.current(state.getLinkKeys()).getSecret().toStringUtf8());
+    }
+
+    @Test
+    void anIssuersRemovalDoesNotEndUntilMostOfEachGroupHaveHeardOfIt() {
+        Spec.Builder spec = Topologies.spec("a b c d e", 1, 3);
+        Sim sim = Sim.of(11, spec);
+        List<Machine> cutOff = List.of(sim.machine("a"), sim.machine("b"));
+        sim.faultsUntil = Long.MAX_VALUE;
+        cutOff.forEach(machine -> machine.side = 1);
+        sim.world.runFor(5 * SECONDS);
+
+        CompletableFuture<ClusterState> removal = sim.command(
+                sim.machine("c"),
+                terminal -> terminal.admin().apply(spec.setIssuerRemovals(1).build()));
+        sim.world.runFor(30 * SECONDS);
+        assertThat(removal).isNotDone();
+
+        cutOff.forEach(machine -> machine.side = 0);
+        sim.finish(removal);
+    }
+
+    @Test
+    void aRemovalWaitsForNoMinorityAndALaterChangeForNoGroup() {
+        Spec.Builder spec = Topologies.spec("a b c", 1, 3);
+        Sim sim = Sim.of(12, spec);
+        sim.kill("store-0");
+        sim.finish(sim.apply(spec.setIssuerRemovals(1)));
+        sim.kill("store-1");
+
+        assertThat(sim.finish(sim.apply(spec.setSettings("later"))).getApplying())
+                .isFalse();
+    }
+
+    @Test
+    void aRecoveryKeepsTheIssuersOnlyIfNoRemovalCanHaveEndedWithoutTheSurvivors() {
+        Sim sim = Sim.of(13, Topologies.spec("a b c d e", 1, 3).putNodeSettings("issuer.0", "login"));
+        Function<Set<String>, Spec> recovered = survivors -> Charters.recover(
+                        sim.judge.latest(),
+                        survivors,
+                        view -> view.getSpec().toBuilder().clearNodeSettings().build(),
+                        sim.world.random)
+                .getSpec();
+
+        assertThat(recovered.apply(Set.of("a", "b")).getNodeSettingsMap()).containsKey("issuer.0");
+        assertThat(recovered.apply(Set.of("a", "d")).getNodeSettingsMap()).isEmpty();
     }
 }

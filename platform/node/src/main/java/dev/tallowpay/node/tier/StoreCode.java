@@ -35,6 +35,13 @@ public final class StoreCode implements TierCode, Role {
     }
 
     @Override
+    public void takeKeys(ClusterState view) {
+        if (seated != null) {
+            seated.takeIssuerRemovals(view);
+        }
+    }
+
+    @Override
     public void follow(ClusterState view) {
         if (seated != null) {
             seated.follow(view);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
@@ -16,6 +17,9 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** A chain of certificates in PEM. TLS libraries find what is wrong with one only in each handshake, and tell the peer. */
 public record CertificateFile(Path path, List<X509Certificate> chain) {
@@ -50,11 +54,31 @@ public record CertificateFile(Path path, List<X509Certificate> chain) {
         if (chain.size() > 1 && !isRoot(chain.get(1))) {
             X509Certificate issuer = chain.get(1);
             Instant issuersEnd = issuer.getNotAfter().toInstant();
-            if (now.isAfter(issuersEnd)) {
+            if (now.isAfter(issuersEnd) && !standsForRoot(issuer, now)) {
                 throw new IOException(
                         "the certificate of the issuer %s in %s expired at %s; replace it, or remove it from the file if callers trust that issuer directly"
                                 .formatted(issuer.getSubjectX500Principal(), path, issuersEnd));
             }
+        }
+    }
+
+    /** A cross-signature has the form of an intermediate. Only a trust store tells them apart. */
+    private static boolean standsForRoot(X509Certificate issuer, Instant now) throws IOException {
+        return trustedByJvm()
+                .anyMatch(root -> isRoot(root)
+                        && root.getSubjectX500Principal().equals(issuer.getSubjectX500Principal())
+                        && root.getPublicKey().equals(issuer.getPublicKey())
+                        && now.isBefore(root.getNotAfter().toInstant()));
+    }
+
+    private static Stream<X509Certificate> trustedByJvm() throws IOException {
+        try {
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init((KeyStore) null);
+            return Stream.of(factory.getTrustManagers())
+                    .flatMap(manager -> Stream.of(((X509TrustManager) manager).getAcceptedIssuers()));
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot read the JVM's trust store: " + e.getMessage(), e);
         }
     }
 

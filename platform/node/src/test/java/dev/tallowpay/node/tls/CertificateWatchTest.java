@@ -14,9 +14,11 @@ import io.netty.pkitesting.X509Bundle;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateWatchTest {
+    private static final String TRUST_STORE = "javax.net.ssl.trustStore";
     private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
 
     @TempDir
@@ -99,9 +102,9 @@ class CertificateWatchTest {
                 .withMessageContainingAll("own.pem", "CN=issuer", "expired");
     }
 
-    /** Expected to fail: see journal/bugs/cross-signed-root-stops-start.md. It passes for as long as the bug shows. */
+    /** Without the root at hand, the same bytes could be an expired intermediate. */
     @Test
-    void anExpiredCrossSignatureOfTheIssuingRootStillStopsAStartUntilItIsRemoved() throws Exception {
+    void anExpiredCrossSignatureOfTheIssuingRootStopsAStartOnlyIfTheRootIsUnknown() throws Exception {
         X509Bundle root = draft("root", Algorithm.ecp256, 100).buildSelfSigned();
         X509Bundle crossSigned = draft("root", Algorithm.ecp256, 10)
                 .keyPair(root.getKeyPair())
@@ -115,6 +118,13 @@ class CertificateWatchTest {
         assertThatIOException()
                 .isThrownBy(() -> watch(true, link, own))
                 .withMessageContainingAll("CN=root", "remove it from the file");
+        X509Bundle namesake = draft("root", Algorithm.ecp256, 100).buildSelfSigned();
+        try (var _ = trusting("namesake", namesake)) {
+            assertThatIOException().isThrownBy(() -> watch(true, link, own)).withMessageContaining("expired");
+        }
+        try (var _ = trusting("root", root)) {
+            assertThat(watch(true, link, own).facts()).containsOnlyKeys("gateway_certificate_EXPIRED");
+        }
         assertThat(watch(true, link, save("own", leaf)).facts()).isEmpty();
     }
 
@@ -205,6 +215,18 @@ class CertificateWatchTest {
 
     private CertificateWatch watch(boolean isGateway, KeyFiles link, KeyFiles gateway) throws IOException {
         return new CertificateWatch(new Tls(link.certificate(), link, gateway), isGateway, () -> now);
+    }
+
+    private AutoCloseable trusting(String name, X509Bundle root) throws Exception {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setCertificateEntry(name, root.getCertificate());
+        Path file = dir.resolve(name + ".jks");
+        try (OutputStream out = Files.newOutputStream(file)) {
+            store.store(out, name.toCharArray());
+        }
+        System.setProperty(TRUST_STORE, file.toString());
+        return () -> System.clearProperty(TRUST_STORE);
     }
 
     private KeyFiles issue(String name, Algorithm kind, int days) throws Exception {

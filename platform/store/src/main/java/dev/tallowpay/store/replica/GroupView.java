@@ -25,6 +25,7 @@ public final class GroupView {
     private ClusterState view;
     private boolean mayBegin;
     private int tokenFloor;
+    private int issuerRemovals;
     private volatile Optional<ArchiveSettings> archive = Optional.empty();
 
     /** The node must have a seat. */
@@ -47,6 +48,7 @@ public final class GroupView {
         mayBegin = cluster.mayBegin(node);
         archive = ArchiveSettings.of(view);
         tokenFloor = view.getTokenKeys().getFloor();
+        hearOfIssuerRemovals(view.getSpec().getIssuerRemovals());
         cluster.replicas(seat.shard())
                 .forEach(replica -> names.put(replica.getSeat().getReplica(), Cluster.name(replica)));
     }
@@ -92,7 +94,12 @@ public final class GroupView {
     }
 
     int issuerRemovals() {
-        return view.getSpec().getIssuerRemovals();
+        return issuerRemovals;
+    }
+
+    /** A peer's count is as good as a view's, so a leader knows of every removal that one of its voters has saved. */
+    public void hearOfIssuerRemovals(int count) {
+        issuerRemovals = Math.max(issuerRemovals, count);
     }
 
     /** Of its node. A log can name a replica that no view of this run has had. */

@@ -84,6 +84,7 @@ final class Peers {
                                         .setCluster(group.seat().cluster())
                                         .setSender(self())
                                         .setRecipient(to)
+                                        .setIssuerRemovals(group.issuerRemovals())
                                         .build()
                                         .toByteArray());
     }
@@ -107,6 +108,7 @@ final class Peers {
             }
             if (peer.equals(others.get(message.getSender())) && message.getRecipient() == self()) {
                 heardAtNanos.put(message.getSender(), node.loop().nanos());
+                group.hearOfIssuerRemovals(message.getIssuerRemovals());
                 receiver.accept(message.getSender(), message);
             }
         });

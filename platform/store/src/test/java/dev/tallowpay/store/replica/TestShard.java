@@ -111,13 +111,14 @@ final class TestShard implements AutoCloseable {
                 SlotTable.founding(1 + dead.size() / REPLICAS));
     }
 
-    /** The group may always begin on empty disks. */
-    void removeAnIssuer() {
+    /** Only these get the view that says so. */
+    void removeAnIssuer(List<TestReplica> told) {
         ClusterState.Builder view = view().toBuilder();
         view.getSpecBuilder().setIssuerRemovals(1);
-        replicas.forEach(replica -> replica.follow(roster(), view.build()));
+        told.forEach(replica -> replica.follow(roster(), view.build()));
     }
 
+    /** The group may always begin on empty disks. */
     private ClusterState view() {
         ClusterState.Builder view = ClusterState.newBuilder()
                 .setSpec(spec)

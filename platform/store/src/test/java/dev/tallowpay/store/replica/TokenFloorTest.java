@@ -56,7 +56,7 @@ class TokenFloorTest {
             int outdated = CallContext.providersKey(0);
             assertThat(ask(shard, increment("paid"), outdated)).isInstanceOf(Reply.Answer.class);
 
-            shard.removeAnIssuer();
+            shard.removeAnIssuer(shard.replicas());
 
             for (Request request : List.of(READ, increment("paid"), increment("new"))) {
                 assertThat(ask(shard, request, outdated)).isEqualTo(RETIRED);
@@ -64,6 +64,17 @@ class TokenFloorTest {
                     assertThat(ask(shard, request, key)).isInstanceOf(Reply.Answer.class);
                 }
             }
+        }
+    }
+
+    @Test
+    void aLeaderWhoseViewLacksTheRemovalHearsOfItFromItsVoters(@TempDir Path folder) throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            shard.removeAnIssuer(shard.others(shard.leader()));
+            shard.ask(increment("later"));
+
+            assertThat(ask(shard, increment("new"), CallContext.providersKey(0)))
+                    .isEqualTo(RETIRED);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tallowpay.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tallowpay.domain.EventWaits;
 import dev.tallowpay.gateway.admission.Attempt;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
@@ -211,21 +210,13 @@ public final class Api implements RequestHandler {
         String padded = route.keyed ? AttemptHeaders.paddedKey(request) : null;
         Duration wait = route == Route.LIST_EVENTS ? Paging.longestWait(opened.target()) : Duration.ZERO;
         if (wait.isPositive()) {
-            Deadline until = endOfWait(request, wait, opened.head().deadline());
+            Deadline until = LongPolls.end(request, wait, opened.head().deadline());
             edge.submit(attempt, first -> exchange.awaitEvents(attempt, first, until));
         } else if (padded == null) {
             edge.submit(attempt, exchange);
         } else {
             PaddedKey.submit(edge, attempt, padded, exchange);
         }
-    }
-
-    /** Only a deadline that the caller has named cuts a wait short, and then soon enough for the answer to be in time. */
-    private static Deadline endOfWait(Inbound request, Duration wait, Deadline deadline) {
-        var wanted = new Deadline(request.readyAt() + wait.toNanos());
-        return request.header(Header.DEADLINE_MS) == null
-                ? wanted
-                : wanted.earlierOf(new Deadline(deadline.nanos() - 2 * EventWaits.PERIOD.toNanos()));
     }
 
     /** Null if the request is to be read. */
@@ -276,7 +267,7 @@ public final class Api implements RequestHandler {
     }
 
     private static Deadline deadlineOf(Inbound request) throws BadRequest {
-        return new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request));
+        return new Deadline(request.arrivedAt() + AttemptHeaders.budgetNanos(request, LongPolls.waitedMillis(request)));
     }
 
     private static byte[] readOpenApi() {

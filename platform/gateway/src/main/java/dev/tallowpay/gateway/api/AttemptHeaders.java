@@ -50,10 +50,10 @@ final class AttemptHeaders {
         return padded == null ? null : Keys.parse(padded);
     }
 
-    static long budgetNanos(Inbound request) throws BadRequest {
+    static long budgetNanos(Inbound request, long waitedMillis) throws BadRequest {
         long millis = number(request, Header.DEADLINE_MS, DEFAULT_BUDGET_MILLIS);
         return TimeUnit.MILLISECONDS.toNanos(
-                Math.max(0, Math.min(millis, Api.MAX_BUDGET.toMillis()) - spentMillis(request)));
+                Math.max(0, Math.min(millis, Api.MAX_BUDGET.toMillis()) - spentMillis(request) + waitedMillis));
     }
 
     static long patienceNanos(Inbound request) throws BadRequest {
@@ -63,7 +63,7 @@ final class AttemptHeaders {
     }
 
     /** What a proxy has used of the caller's time. It is in seconds, and may be a sum, because nginx cannot calculate. */
-    private static long spentMillis(Inbound request) throws BadRequest {
+    static long spentMillis(Inbound request) throws BadRequest {
         AsciiString text = request.header(Header.SPENT_SECONDS);
         if (text == null) {
             return 0;

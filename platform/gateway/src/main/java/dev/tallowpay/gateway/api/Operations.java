@@ -12,15 +12,22 @@ import dev.tallowpay.domain.Request;
 import dev.tallowpay.domain.Requests;
 import dev.tallowpay.domain.StockChange;
 import io.netty.util.AsciiString;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Reads what a request asks for from its path, query and body. */
 final class Operations {
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
+    private static final Set<Route> WRITES_WITHOUT_A_BODY =
+            EnumSet.of(Route.VOID_HOLD, Route.REMOVE_FROM_CART, Route.REMOVE_PRODUCT, Route.CLOSE_KEY);
 
     private Operations() {}
 
     /** The result has an operation whose values are all within the limits. */
     static Request read(Target target, byte[] body) throws BadRequest {
+        if (WRITES_WITHOUT_A_BODY.contains(target.route())) {
+            Bodies.requireEmpty(body);
+        }
         Request request = operation(Request.newBuilder(), target, body).build();
         String fault = Requests.fault(request);
         if (fault != null) {
@@ -58,10 +65,7 @@ final class Operations {
                 request.setCapture(Capture.newBuilder()
                         .setOrderId(target.segment(0))
                         .setAmount(Bodies.number(body, Bodies.AMOUNT)));
-            case VOID_HOLD -> {
-                Bodies.requireEmpty(body);
-                yield request.setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
-            }
+            case VOID_HOLD -> request.setVoidHold(OrderRef.newBuilder().setOrderId(target.segment(0)));
             case TOP_UP -> request.setTopUp(JsonReader.parse(body, Bodies::topUp));
             case PAYOUT -> request.setPayout(JsonReader.parse(body, Bodies::payout));
             case READ_ORDER -> request.setReadOrder(OrderRef.newBuilder().setOrderId(target.segment(0)));

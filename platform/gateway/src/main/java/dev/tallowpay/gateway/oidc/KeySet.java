@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.oidc;
 
 import dev.tallowpay.overload.Clock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.text.ParseException;
 import java.time.Duration;
@@ -113,7 +114,7 @@ final class KeySet {
             if (logged != Standing.CURRENT || !keys.equals(known)) {
                 log(Standing.CURRENT, source.url() + " has " + keys.size() + " keys for RS256 or ES256");
             }
-        } catch (IOException | ParseException e) {
+        } catch (IOException | UncheckedIOException | ParseException e) {
             long now = clock.nanos();
             List<SigningKey> keys = now - confirmedAt < TRUST.toNanos() ? known : replacing(known, List.of());
             last = new Fetch(startedAt, now - startedAt, true, keys);

@@ -95,6 +95,16 @@ class AttemptTest {
         assertThat(attempt.head().patienceNanos()).isEqualTo(21_750_000_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4.000, 2000", "6.500, 1500"})
+    void whatALongPollSpentWaitingIsNotTakenOffItsDefaultDeadline(String spent, long millis) throws Exception {
+        Attempt attempt = attemptOf(
+                Call.of("GET", "/v1/events?wait_ms=6000").as("merchant:m").set("spent-seconds", spent));
+
+        assertThat(attempt.head().deadline().remainingNanos(attempt.head().arrivedAt()))
+                .isEqualTo(millis * 1_000_000);
+    }
+
     @Test
     void addsWhatAProxyMayYetSpend() throws Exception {
         Attempt attempt = attemptOf(Call.checkout("k").set("spent-seconds", "0.501+0.550"));

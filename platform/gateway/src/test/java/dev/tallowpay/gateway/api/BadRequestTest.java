@@ -81,6 +81,14 @@ class BadRequestTest {
                 field(merchant("POST", "/v1/products/a/stock", "{\"change\":-1000000000001}"), "change must be"),
                 field(merchant("POST", "/v1/orders/o/capture", "{}"), "amount is missing"),
                 field(merchant("POST", "/v1/orders/o/void", "{\"amount\":1}"), "takes no amount"),
+                field(merchant("DELETE", "/v1/products/a", "{\"stock\":1}"), "stock"),
+                field(
+                        Call.of("DELETE", "/v1/cart/items/m1/a")
+                                .as("shopper:ann")
+                                .key("k")
+                                .body("{\"quantity\":1}"),
+                        "quantity"),
+                field(Call.of("POST", "/v1/keys/k/close").as("shopper:ann").body("{\"dry_run\":true}"), "dry_run"),
                 field(merchant("POST", "/v1/payouts", "{\"operator\":\"operator:o\",\"amount\":1}"), "prefix"),
                 field(Call.of("GET", "/v1/products?after=tea").as("merchant:m"), "cursor"),
                 field(Call.of("GET", "/v1/products?after=ff").as("merchant:m"), "cursor"),

@@ -1,0 +1,34 @@
+package dev.tallowpay.gateway.api;
+
+import dev.tallowpay.domain.EventWaits;
+import dev.tallowpay.gateway.http.Header;
+import dev.tallowpay.gateway.http.Inbound;
+import dev.tallowpay.overload.Deadline;
+import java.time.Duration;
+
+/** The times of a request that waits for events. What a proxy has spent on it was part of its wait. */
+final class LongPolls {
+    private LongPolls() {}
+
+    /** Only a deadline that the caller has named cuts a wait short, and then soon enough for the answer to be in time. */
+    static Deadline end(Inbound request, Duration wait, Deadline deadline) throws BadRequest {
+        var wanted = new Deadline(request.readyAt()
+                + wait.minusMillis(AttemptHeaders.spentMillis(request)).toNanos());
+        return request.header(Header.DEADLINE_MS) == null
+                ? wanted
+                : wanted.earlierOf(new Deadline(deadline.nanos() - 2 * EventWaits.PERIOD.toNanos()));
+    }
+
+    /** How much of the spent time does not count against the deadline, because the default one leaves the wait out. */
+    static long waitedMillis(Inbound request) throws BadRequest {
+        if (request.header(Header.SPENT_SECONDS) == null || request.header(Header.DEADLINE_MS) != null) {
+            return 0;
+        }
+        Target target = Target.match(request);
+        return target == null || target.route() != Route.LIST_EVENTS
+                ? 0
+                : Math.min(
+                        AttemptHeaders.spentMillis(request),
+                        Paging.longestWait(target).toMillis());
+    }
+}

@@ -102,6 +102,21 @@ class ProviderSignInTest extends CommandTest {
         }
     }
 
+    @Test
+    void aTrustStoreThatCannotBeReadCostsOnlyTheProvidersTokens() throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("k").generate();
+        HttpServer provider = publish(key);
+        String gateways = "gateway: {nodes: 1, jvm_flags: [\"-Djavax.net.ssl.trustStore=%s\"]}"
+                .formatted(Files.writeString(dir.resolve("trust"), "not a key store"));
+        Path file = Files.writeString(dir.resolve("t.yaml"), SHAPE.replace("gateway: 1", gateways) + issuers(provider));
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), file.toString())) {
+            assertThat(status(cluster.gateway(0).url(), token(key, 3_600))).isEqualTo(503);
+            assertThat(cluster.balance("shopper:ada")).isZero();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
     /** A gateway that wakes reads what has waited for it before it hears of the removal. */
     @Test
     void aGatewayThatWasFrozenWhileAnIssuerWasRemovedServesNoneOfItsTokens() throws Exception {

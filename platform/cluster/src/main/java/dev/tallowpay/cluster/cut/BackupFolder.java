@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -103,8 +104,19 @@ final class BackupFolder implements AutoCloseable {
         return read(newestList(dir));
     }
 
-    private static Path newestList(Path dir) {
-        return dir.resolve(Files.notExists(dir.resolve(CONTENTS_SINCE_UPGRADE)) ? CONTENTS : CONTENTS_SINCE_UPGRADE);
+    /** After a way back, the earlier release writes its own list, and deletes the blobs of the other. */
+    private static Path newestList(Path dir) throws IOException {
+        Path since = dir.resolve(CONTENTS_SINCE_UPGRADE);
+        return Files.notExists(since) || isLater(dir.resolve(CONTENTS), since) ? dir.resolve(CONTENTS) : since;
+    }
+
+    private static boolean isLater(Path list, Path other) throws IOException {
+        try {
+            return Instant.parse(read(list).began())
+                    .isAfter(Instant.parse(read(other).began()));
+        } catch (NoSuchFileException | DamagedListException unknown) {
+            return false;
+        }
     }
 
     private static Contents read(Path file) throws IOException {
@@ -182,7 +194,7 @@ final class BackupFolder implements AutoCloseable {
         lock.close();
     }
 
-    private static void requireFinished(Path dir) {
+    private static void requireFinished(Path dir) throws IOException {
         if (!Files.exists(dir.resolve(OWNER)) || !Files.exists(newestList(dir))) {
             throw new InputException(dir + " holds no finished backup");
         }

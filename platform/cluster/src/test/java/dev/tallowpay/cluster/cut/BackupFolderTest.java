@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,9 +60,8 @@ class BackupFolderTest {
         }
     }
 
-    /** Expected to fail: see journal/bugs/backup-stale-list-hides-newer.md. It passes for as long as the bug shows. */
     @Test
-    void aLaterBackupByTheEarlierReleaseIsStillHidden(@TempDir Path dir) throws IOException {
+    void aLaterBackupByTheEarlierReleaseCountsUntilTheNextOfThisOne(@TempDir Path dir) throws IOException {
         try (BackupFolder folder = BackupFolder.forWriting(dir.resolve("b"), "c");
                 BackupFolder later = BackupFolder.forWriting(dir.resolve("later"), "c")) {
             commit(folder, "aa", null);
@@ -68,9 +69,9 @@ class BackupFolderTest {
             commit(later, "cc", null);
             Files.write(dir.resolve("b/backup.json"), Files.readAllBytes(dir.resolve("later/backup.json")));
 
-            assertThat(folder.contents().cut())
-                    .as("this known issue seems cured: expect cc")
-                    .isEqualTo("bb");
+            assertThat(folder.contents().cut()).isEqualTo("cc");
+            commit(folder, "dd", "state");
+            assertThat(folder.contents().cut()).isEqualTo("dd");
         }
     }
 
@@ -80,7 +81,7 @@ class BackupFolderTest {
         folder.commit(new Contents(
                 state == null ? 1 : Contents.VERSION,
                 cut,
-                "",
+                Instant.ofEpochSecond(HexFormat.fromHexDigits(cut)).toString(),
                 new Blueprint("", 1, 0, Map.of(), null, state),
                 List.of(new Contents.Shard(0, "store-0", 1, List.of(new Contents.Item("file", 0, blob))))));
         return blob;

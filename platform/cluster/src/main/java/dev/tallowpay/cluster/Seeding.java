@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -69,7 +70,7 @@ public final class Seeding implements AutoCloseable {
             if (takesAuthority(folder, blueprint)) {
                 exchangeAuthority(folder, blueprint, topology);
             }
-            install(folder, topology, blueprint, cut, time);
+            install(folder, topology, blueprint, cut, time, host);
             host.ifPresent(folder::setHost);
             Cluster whole = Cluster.open(dir);
             return new Seeding(folder, host.map(whole::onHost).orElse(whole), lock);
@@ -127,14 +128,16 @@ public final class Seeding implements AutoCloseable {
         return new DataFolder(folder.dataDir(store), cluster.layout().seatOf(store));
     }
 
-    /** All hosts that have one link key and restore one cut come to the same identity, and no others do. */
-    private static void install(Folder folder, Topology topology, Blueprint blueprint, String cut, Instant time)
+    /** All hosts that have one link key and restore one cut come to the same identity. A folder that is every host needs to agree with none. */
+    private static void install(
+            Folder folder, Topology topology, Blueprint blueprint, String cut, Instant time, Optional<String> host)
             throws IOException {
         Spec spec = folder.view()
                 .plan()
                 .orElseGet(() -> Cluster.init(folder.dir(), topology).view())
                 .getSpec();
-        String drawn = new String(Secrets.derive(folder, "identity " + cut), UTF_8);
+        String apart = host.isEmpty() && isEveryHost(folder) ? " " + UUID.randomUUID() : "";
+        String drawn = new String(Secrets.derive(folder, "identity " + cut + apart), UTF_8);
         ClusterState saved = blueprint.savedState();
         ClusterState charter = FirstLayout.complete(
                         Charters.restore(saved, spec, Secrets.read(folder, folder.linkSecret()), new SecureRandom()))
@@ -149,6 +152,11 @@ public final class Seeding implements AutoCloseable {
                 .build();
         folder.view().putPlan(charter);
         folder.view().startOver(charter);
+    }
+
+    private static boolean isEveryHost(Folder folder) {
+        Cluster planned = Cluster.open(folder.dir());
+        return planned.layout().agents().stream().allMatch(planned::isLocal);
     }
 
     private static void requireRoom(Folder folder, Blueprint blueprint, Optional<String> host) throws IOException {

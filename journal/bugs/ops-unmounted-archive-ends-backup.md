@@ -15,4 +15,4 @@ A sign made by `init` or `apply` was rejected, since those may run on a host wit
 
 **Cost.** Three reads of one byte in each round. After an election, a listing of the log since the last base, and one such read for each 4 MiB of that base.
 
-**Limit.** A new replica that first starts beside a bare mount point signs it (`MountedFolderTest.expectedToFailANewReplicaLeavesABareMountPointAlone`). The backup still mends itself once the share is back.
+**Later.** A new replica that first started beside a bare mount point [signed it](archive-new-replica-signs-bare-mount-point.md). The backup still mends itself once the share is back.

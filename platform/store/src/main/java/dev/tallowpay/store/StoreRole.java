@@ -180,6 +180,9 @@ public final class StoreRole implements Role {
         folder.check();
         DeferredRegistry metrics = new DeferredRegistry();
         var archive = new SegmentArchive(folder, group::archive, metrics);
+        if (!folder.hasData() && !group.foundsTheCluster()) {
+            archive.joinLate();
+        }
         var id = new ShardId(
                 folder.seat().shard(), new Placement(node.roster().slots().foundingShards()));
         StateMachine current = RocksStateMachine.unopened(

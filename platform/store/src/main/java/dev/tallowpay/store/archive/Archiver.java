@@ -38,6 +38,7 @@ public final class Archiver implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().name("archive").daemon().unstarted(this::run);
     private volatile boolean closed;
     private int lastTried = -1;
+    private int lastLookedFor = -1;
 
     public Archiver(SegmentArchive archive, Group group, Path dataDir, PrometheusRegistry metrics) {
         this.archive = archive;
@@ -74,14 +75,17 @@ public final class Archiver implements AutoCloseable {
                 .filter(segment -> segment.record().hasObject() || group.leads())
                 .toList();
         if (due.isEmpty()) {
+            if (history.isPresent() && group.leads() && archive.settings().isPresent()) {
+                lookAfterOneThatStays(history.get());
+            }
             return false;
         }
-        LocalSegment next = due.stream()
-                .filter(segment -> segment.id() > lastTried)
-                .findFirst()
-                .orElse(due.getFirst());
+        LocalSegment next = after(lastTried, due);
         lastTried = next.id();
         if (next.record().hasObject()) {
+            if (group.leads()) {
+                archive.sendAgainIfLost(next);
+            }
             archive.requireCopyOf(next);
             history.orElseThrow().dropLocalCopy(next.id());
         } else {
@@ -89,6 +93,24 @@ public final class Archiver implements AutoCloseable {
         }
         history.orElseThrow().awaitChanges();
         return true;
+    }
+
+    private void lookAfterOneThatStays(History history) throws IOException {
+        List<LocalSegment> archived = history.localSegments().stream()
+                .filter(segment -> segment.record().hasObject())
+                .toList();
+        if (!archived.isEmpty()) {
+            LocalSegment next = after(lastLookedFor, archived);
+            lastLookedFor = next.id();
+            archive.sendAgainIfLost(next);
+        }
+    }
+
+    private static LocalSegment after(int id, List<LocalSegment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.id() > id)
+                .findFirst()
+                .orElse(segments.getFirst());
     }
 
     private List<LocalSegment> due(History history) {

@@ -14,11 +14,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An archive in a folder, which may be a mount point without its share. A replica leaves a sign in the folder the first time that
- * it sees it, and remembers that. From then on, a folder without the sign is an archive that is down.
+ * An archive in a folder, which may be a mount point without its share. The replicas that are there when the cluster gets the folder
+ * leave a sign in it, and remember that. From then on, and for any later replica, a folder without the sign is an archive that is down.
  */
 public final class MountedFolder implements ObjectStore {
     private final ObjectStore store;
@@ -46,8 +47,16 @@ public final class MountedFolder implements ObjectStore {
         return location.isFolder() ? new MountedFolder(location, cluster, null) : location.open();
     }
 
+    void leaveSigningToOthers() throws IOException {
+        Folders.replace(Objects.requireNonNull(memory), note());
+    }
+
+    private byte[] note() {
+        return signFile.toString().getBytes(UTF_8);
+    }
+
     synchronized void signOnce() throws IOException {
-        byte[] note = signFile.toString().getBytes(UTF_8);
+        byte[] note = note();
         if (!remembered
                 && memory != null
                 && (Files.notExists(memory) || !Arrays.equals(Files.readAllBytes(memory), note))) {

@@ -80,6 +80,14 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
         return settings.get();
     }
 
+    /** For an empty replica of a cluster that has run. What it sees first may be a bare mount point. */
+    public void joinLate() throws IOException {
+        if (settings().filter(known -> known.location().isFolder()).isPresent()
+                && store() instanceof MountedFolder folder) {
+            folder.leaveSigningToOthers();
+        }
+    }
+
     /** A follower too must know the folder, before it first leads or drops a copy. */
     void getToKnow() throws IOException {
         if (settings().isPresent() && store() instanceof MountedFolder folder) {
@@ -97,14 +105,35 @@ public final class SegmentArchive implements SectionSource, AutoCloseable {
                 .setBytes(segment.copy().getBytes())
                 .build();
         return use("upload", object, store -> {
-            byte[] bytes = FinishedFile.readChecked(segment.file());
-            requireRight(store.putOnce(nameOf(object), bytes) && store.holds(nameOf(object), bytes));
+            put(segment, object, store);
             return Archived.newBuilder()
                     .setSegment(segment.id())
                     .setObject(object)
                     .addAllGaps(segment.copy().getGapsList())
                     .build();
         });
+    }
+
+    /** Only a copy with the very bytes of its object can take that one's place. */
+    void sendAgainIfLost(LocalSegment segment) throws IOException {
+        ObjectRef object = segment.record().getObject();
+        if (object.getCluster() == cluster
+                && object.getSha256().equals(segment.copy().getSha256())) {
+            use("check", object, store -> {
+                try {
+                    store.get(nameOf(object), 0, 1);
+                } catch (NoSuchFileException lost) {
+                    LOG.log(Level.WARNING, "The archive has lost {0}, which is sent again", nameOf(object));
+                    put(segment, object, store);
+                }
+                return object;
+            });
+        }
+    }
+
+    private static void put(LocalSegment segment, ObjectRef object, ObjectStore store) throws IOException {
+        byte[] bytes = FinishedFile.readChecked(segment.file());
+        requireRight(store.putOnce(nameOf(object), bytes) && store.holds(nameOf(object), bytes));
     }
 
     /** Throws unless this replica can read from the archive all that it needs of the segment. */

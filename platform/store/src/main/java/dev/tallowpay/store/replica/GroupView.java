@@ -22,7 +22,7 @@ public final class GroupView {
     private final Map<Integer, String> names = new HashMap<>();
     private final Node node;
     private SeatPlacement placement = new SeatPlacement(List.of(), Long.MAX_VALUE);
-    private ClusterState view;
+    private volatile ClusterState view;
     private boolean mayBegin;
     private int tokenFloor;
     private int issuerRemovals;
@@ -58,6 +58,7 @@ public final class GroupView {
         return archive;
     }
 
+    /** Any thread may ask. */
     ClusterState view() {
         return view;
     }
@@ -87,6 +88,10 @@ public final class GroupView {
     /** Whether the group has yet to serve, and so may begin on empty disks. */
     boolean mayBegin() {
         return mayBegin;
+    }
+
+    public boolean foundsTheCluster() {
+        return mayBegin && seat.shard() < view.getFoundingGroups();
     }
 
     int tokenFloor() {

@@ -116,6 +116,28 @@ class ArchiverTest {
         assertThat(members.getFirst().segmentFiles()).isEqualTo(SEGMENTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void segmentsThatTheArchiveHasLostAreSentAgainWhetherOrNotTheyAreToLeave(int keptMib) throws Exception {
+        keepLocalMib = keptMib;
+        start("shared", "shared", 1);
+        Member leader = members.getFirst();
+        for (int step = 0; step < SEGMENTS; step++) {
+            leader.archiver.step();
+        }
+        for (Path object : objects()) {
+            Files.delete(object);
+        }
+
+        for (int step = 0; step < 2 * SEGMENTS; step++) {
+            leader.tryStep();
+        }
+
+        assertThat(objects()).hasSize(SEGMENTS);
+        assertThat(leader.segmentFiles()).isEqualTo((long) keptMib * SEGMENTS);
+        leader.assertWhole();
+    }
+
     private static void assertKeepsItsCopies(Member member, String why) throws IOException {
         for (int step = 0; step < SEGMENTS; step++) {
             assertThatThrownBy(member.archiver::step).hasMessageContaining(why);

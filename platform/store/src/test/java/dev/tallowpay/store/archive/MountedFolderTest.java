@@ -52,18 +52,19 @@ class MountedFolderTest {
                 .isTrue();
     }
 
-    /** A known issue: see journal/bugs/ops-unmounted-archive-ends-backup.md. */
     @Test
-    void expectedToFailANewReplicaLeavesABareMountPointAlone() throws IOException {
+    void aNewReplicaLeavesABareMountPointAlone() throws IOException {
         Files.move(mount, dir.resolve("share"));
         Files.createDirectory(mount);
         Folders.delete(replica.dir());
         Files.createDirectory(replica.dir());
+        start(mount).joinLate();
         ObjectStore store = start(mount).store();
 
-        assertThatThrownBy(() ->
-                        assertThatThrownBy(() -> store.putOnce("a/b", CONTENTS)).hasMessageContaining("not mounted"))
-                .hasMessageContaining("Expecting code to raise a throwable");
+        assertThatThrownBy(() -> store.putOnce("a/b", CONTENTS)).hasMessageContaining("not mounted");
+        Files.delete(mount);
+        Files.move(dir.resolve("share"), mount);
+        assertThat(store.putOnce("a/b", CONTENTS)).isTrue();
     }
 
     private SegmentArchive start(Path archive) {

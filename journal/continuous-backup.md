@@ -15,7 +15,7 @@ A restore forgot every payment since the last `backup`. The goal: losing every m
 An idle group's log would pass a time only with its tick after 30 s. So the shipper logs a tick before each round, at least 1 ms after the last entry, which also moves a time that a wrong clock has left in the future.
 Rounds are 2 s apart. One second would halve the window and double the 43,200 objects a day for each group.
 
-What is given up: a dead group stops all cuts, since nothing shows that its log in the archive is complete.
+What is given up: a dead group stops all cuts, since nothing shows that its log in the archive is complete. That was [mended later](bugs/archive-dead-group-holds-back-restore.md).
 
 ## Which view goes with a cut
 

@@ -72,6 +72,11 @@ final class RestoreCommand implements Callable<Integer> {
             System.out.printf(
                     "Taking cluster %s at %s. Its writes after that are lost; the archive last heard of it at %s.%n",
                     cut.cluster(), cut.time(), cut.lastHeard());
+            cut.behind()
+                    .forEach((group, time) -> System.out.printf(
+                            "The log of store group %s ends at %s, so its later writes are lost too. 'up' will say that it has lost"
+                                    + " history; then run 'accept-loss %s'. To take all groups back that far instead, give --to %s.%n",
+                            group, time, group, time));
             if (host.isPresent()) {
                 System.out.printf("Every host must take this cut: --cluster %s --to %s%n", cut.cluster(), cut.time());
             }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 
 /** A cut of the continuous backup in an archive. */
 public final class ArchiveCut implements SavedCut {
@@ -66,9 +67,14 @@ public final class ArchiveCut implements SavedCut {
         return choice.lastHeard();
     }
 
+    /** The groups that come back as of an earlier time than the cut's. */
+    public SortedMap<Integer, Instant> behind() {
+        return choice.cut().behind();
+    }
+
     @Override
     public String id() {
-        return cluster() + " " + time();
+        return cluster() + " " + time() + (behind().isEmpty() ? "" : " " + behind());
     }
 
     @Override

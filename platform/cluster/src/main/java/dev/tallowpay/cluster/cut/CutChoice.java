@@ -37,8 +37,8 @@ record CutChoice(String cluster, ArchivedCut cut, Instant lastHeard) {
                     cluster, cluster.start().orElse(end), end, cluster.origin().map(Source::of));
         }
 
-        Optional<ArchivedCut> lastCut(Optional<Instant> to) throws IOException {
-            return cluster.cut(to.filter(end::isAfter).orElse(end));
+        Instant until(Optional<Instant> to) {
+            return to.filter(end::isAfter).orElse(end);
         }
 
         String describe() {
@@ -55,7 +55,8 @@ record CutChoice(String cluster, ArchivedCut cut, Instant lastHeard) {
                 .map(end -> "group " + end.getKey()
                         + (end.getValue().equals(Instant.EPOCH) ? " has none" : " at " + end.getValue()))
                 .collect(Collectors.joining(", "));
-        ArchivedCut cut = life.lastCut(to)
+        ArchivedCut cut = life.cluster()
+                .fullestCut(life.until(to))
                 .orElseThrow(() -> new IOException(
                         "the archive has no cut of cluster %s up to %s: a store group lacks a base checkpoint or its log"
                                 .formatted(life.cluster().id(), wanted)));
@@ -95,7 +96,10 @@ record CutChoice(String cluster, ArchivedCut cut, Instant lastHeard) {
         Map<String, Instant> inherited = inheritedBy(last, all);
         for (Life other : begun.subList(0, begun.size() - 1)) {
             Instant kept = inherited.getOrDefault(other.cluster().id(), Instant.MIN);
-            if (other.lastCut(to).filter(cut -> cut.time().isAfter(kept)).isPresent()) {
+            if (other.cluster()
+                    .timeOfCut(other.until(to))
+                    .filter(kept::isBefore)
+                    .isPresent()) {
                 throw new InputException(
                         "the latest cluster, %s, may lack payments that the archive has of %s; choose one:%s"
                                 .formatted(last.cluster().id(), other.cluster().id(), described));

@@ -15,10 +15,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cut is chosen by names and views alone, so the other objects are empty. Times are in seconds. */
 class CutChoiceTest {
@@ -90,6 +93,32 @@ class CutChoiceTest {
         assertThatThrownBy(this::latest).hasMessageContaining("that the archive has of " + id(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aGroupThatIsDownHoldsNoOtherBack(int down) throws IOException {
+        ClusterState.Builder two =
+                cluster(1).addGroups(Group.newBuilder().setId(1).setStage(Group.Stage.SERVING));
+        ship(two, down, 100, 200);
+        ship(two, 1 - down, 100, 900);
+
+        assertThat(latest().cut().time()).isEqualTo(at(900));
+        assertThat(upTo(900).cut().time()).isEqualTo(at(900));
+        assertThat(upTo(900).cut().behind()).isEqualTo(Map.of(down, at(200)));
+        assertThat(upTo(210).cut().behind()).isEmpty();
+        assertThat(upTo(210).cut().time()).isEqualTo(at(200));
+    }
+
+    @Test
+    void aGapInTheLogOfAnEarlierClusterDoesNotStopTheRestoreOfALaterOne() throws IOException {
+        ship(cluster(1), 100, 150);
+        String folder = id(1) + "/0/log/0";
+        String chunk = archive.list(folder, "", 1).getFirst();
+        archive.putOnce(folder + "/" + chunk.replace("100000-150001-2-3", "160000-200001-8-9"), new byte[0]);
+        ship(restored(2, 1, 200), 300, 400);
+
+        assertThat(latest().cluster()).isEqualTo(id(2));
+    }
+
     private CutChoice latest() throws IOException {
         return CutChoice.in(archive, Optional.empty(), Optional.empty());
     }
@@ -109,17 +138,22 @@ class CutChoiceTest {
     }
 
     private void ship(ClusterState.Builder state, int firstCut, int lastCut) throws IOException {
+        ship(state, 0, firstCut, lastCut);
+    }
+
+    private void ship(ClusterState.Builder state, int group, int firstCut, int lastCut) throws IOException {
         String id = id(state.getIdentity().getCluster());
         byte[] view = state.build().toByteArray();
         byte[] empty = new byte[0];
         long fromMs = at(firstCut).toEpochMilli();
         long untilMs = at(lastCut).toEpochMilli() + 1;
         archive.putOnce("clusters/" + id, empty);
-        archive.putOnce(id + "/0/hours/0", empty);
-        archive.putOnce(id + "/0/views/" + Sha256.of(view), view);
-        archive.putOnce("%s/0/bases/%s-1-a-%s".formatted(id, fromMs, Sha256.of(empty)), empty);
+        archive.putOnce(id + "/" + group + "/hours/0", empty);
+        archive.putOnce(id + "/" + group + "/views/" + Sha256.of(view), view);
+        archive.putOnce("%s/%s/bases/%s-1-a-%s".formatted(id, group, fromMs, Sha256.of(empty)), empty);
         archive.putOnce(
-                "%s/0/log/0/%s-%s-2-3-a-%s-%s".formatted(id, fromMs, untilMs, Sha256.of(view), Sha256.of(empty)),
+                "%s/%s/log/0/%s-%s-2-3-a-%s-%s"
+                        .formatted(id, group, fromMs, untilMs, Sha256.of(view), Sha256.of(empty)),
                 empty);
     }
 

@@ -8,14 +8,21 @@ import dev.tallowpay.control.wire.Origin;
 import dev.tallowpay.store.backup.ArchivedLog.Reach;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The continuous backup of one cluster. All groups' entries up to any one time are consistent, so nobody writes cuts: a time
@@ -28,21 +35,40 @@ public final class ArchivedCluster {
     private final ObjectStore store;
     private final long id;
     private final Map<Integer, ArchivedLog> logs = new HashMap<>();
-    private final Map<String, ClusterState> views = new HashMap<>();
+    private final OptionalLong leftBehind;
 
-    private ArchivedCluster(ObjectStore store, long id) {
+    /** A time that some groups have in common, and the oldest of their views. */
+    private record Meeting(long timeMs, ClusterState view, Map<Integer, Reach> reaches) {}
+
+    private ArchivedCluster(ObjectStore store, long id, OptionalLong leftBehind) {
         this.store = store;
         this.id = id;
+        this.leftBehind = leftBehind;
     }
 
+    /** Hosts that went on after a recovery had left them behind count as a cluster of their own. */
     public static List<ArchivedCluster> allIn(ObjectStore store) throws IOException {
-        return GroupObjects.clustersIn(store).stream()
-                .map(id -> new ArchivedCluster(store, id))
-                .toList();
+        List<ArchivedCluster> all = new ArrayList<>();
+        for (long id : GroupObjects.clustersIn(store)) {
+            all.add(new ArchivedCluster(store, id, OptionalLong.empty()));
+            for (Map.Entry<Long, Long> recovery :
+                    new GroupObjects(store, id, FIRST_GROUP).recoveries().entrySet()) {
+                var left = new ArchivedCluster(store, id, OptionalLong.of(recovery.getKey()));
+                if (left.log(FIRST_GROUP)
+                        .reach(Long.MAX_VALUE)
+                        .filter(last -> last.timeMs() > recovery.getValue())
+                        .isPresent()) {
+                    all.add(left);
+                }
+            }
+        }
+        return all;
     }
 
     public String id() {
-        return HexFormat.of().toHexDigits(id);
+        return LongStream.concat(LongStream.of(id), leftBehind.stream())
+                .mapToObj(HexFormat.of()::toHexDigits)
+                .collect(Collectors.joining("-"));
     }
 
     /** No cut is earlier. None if it has no cut for want of a base. */
@@ -74,19 +100,64 @@ public final class ArchivedCluster {
         return ends;
     }
 
-    /** The latest, up to this time. */
+    /** The latest that all groups have in common, up to this time. */
     public Optional<ArchivedCut> cut(Instant latest) throws IOException {
+        Optional<Meeting> meeting = meet(latest.toEpochMilli(), FIRST_GROUP, Set.of());
+        return meeting.isEmpty() ? Optional.empty() : Optional.of(cutOf(meeting.get(), Map.of()));
+    }
+
+    /** Of that cut, even if the log before it has a gap. */
+    public Optional<Instant> timeOfCut(Instant latest) throws IOException {
+        return meet(latest.toEpochMilli(), FIRST_GROUP, Set.of())
+                .map(meeting -> Instant.ofEpochMilli(meeting.timeMs()));
+    }
+
+    /** Like {@link #cut}, but a group whose log ends well before the others' does not hold them back. */
+    public Optional<ArchivedCut> fullestCut(Instant latest) throws IOException {
+        SortedMap<Integer, Instant> ends = ends();
+        int anchor =
+                Collections.max(ends.entrySet(), Map.Entry.comparingByValue()).getKey();
         long timeMs = latest.toEpochMilli();
-        for (Optional<Reach> first = log(FIRST_GROUP).reach(timeMs);
+        // Who is behind depends on the cut's own time alone, so that asking for that time gives the same cut.
+        for (Map<Integer, Reach> behind = behind(ends, timeMs); !behind.isEmpty(); behind = behind(ends, timeMs)) {
+            Optional<Meeting> others = meet(timeMs, anchor, behind.keySet());
+            if (others.isEmpty()) {
+                break;
+            }
+            if (others.get().timeMs() == timeMs) {
+                return Optional.of(cutOf(others.get(), behind));
+            }
+            timeMs = others.get().timeMs();
+        }
+        return cut(latest);
+    }
+
+    private Map<Integer, Reach> behind(Map<Integer, Instant> ends, long timeMs) throws IOException {
+        Map<Integer, Reach> behind = new TreeMap<>();
+        for (Map.Entry<Integer, Instant> end : ends.entrySet()) {
+            if (end.getValue().plus(ContinuousBackup.USUAL_LAG).toEpochMilli() <= timeMs) {
+                log(end.getKey()).reach(timeMs).ifPresent(last -> behind.put(end.getKey(), last));
+            }
+        }
+        return behind;
+    }
+
+    /** The anchor's views name the groups. */
+    private Optional<Meeting> meet(long latestMs, int anchor, Set<Integer> leftOut) throws IOException {
+        long timeMs = latestMs;
+        for (Optional<Reach> first = log(anchor).reach(timeMs);
                 first.isPresent();
-                first = log(FIRST_GROUP).reach(timeMs)) {
+                first = log(anchor).reach(timeMs)) {
             timeMs = first.get().timeMs();
             // The oldest of the leaders' views knows of nothing that any group did after the cut.
-            ClusterState oldest = view(FIRST_GROUP, first.get());
+            ClusterState oldest = view(anchor, first.get());
             Map<Integer, Group.Stage> shape = shapeOf(oldest);
             Map<Integer, Reach> reaches = new TreeMap<>();
             long firstFromMs = first.get().chunk().fromMs();
-            for (int group : shape.keySet()) {
+            List<Integer> groups = shape.keySet().stream()
+                    .filter(group -> !leftOut.contains(group))
+                    .toList();
+            for (int group : groups) {
                 Reach reach = log(group).reach(first.get().timeMs()).orElse(null);
                 if (reach == null) {
                     timeMs = Math.min(timeMs, firstFromMs - 1);
@@ -100,27 +171,35 @@ public final class ArchivedCluster {
                     oldest = view(group, reach).getVersion() < oldest.getVersion() ? view(group, reach) : oldest;
                 }
             }
-            if (reaches.size() == shape.size()) {
-                return Optional.of(cutOf(timeMs, oldest, reaches));
+            if (reaches.size() == groups.size()) {
+                return Optional.of(new Meeting(timeMs, oldest, reaches));
             }
         }
         return Optional.empty();
     }
 
-    private ArchivedCut cutOf(long timeMs, ClusterState view, Map<Integer, Reach> reaches) throws IOException {
+    private ArchivedCut cutOf(Meeting meeting, Map<Integer, Reach> behind) throws IOException {
         SortedMap<Integer, GroupRestore> groups = new TreeMap<>();
-        for (Map.Entry<Integer, Reach> group : reaches.entrySet()) {
-            ArchivedLog log = log(group.getKey());
+        SortedMap<Integer, Instant> earlier = new TreeMap<>();
+        for (int group : shapeOf(meeting.view()).keySet()) {
+            Reach reach = Objects.requireNonNull(
+                    behind.getOrDefault(group, meeting.reaches().get(group)));
+            OptionalInt witness = OptionalInt.empty();
+            if (behind.containsKey(group)) {
+                earlier.put(group, Instant.ofEpochMilli(reach.timeMs()));
+                witness = OptionalInt.of(Collections.min(meeting.reaches().keySet()));
+            }
             groups.put(
-                    group.getKey(),
+                    group,
                     new GroupRestore(
-                            log.objects(),
-                            group.getValue().base(),
-                            log.chunksTo(group.getValue()),
-                            timeMs,
-                            view.getFoundingGroups()));
+                            log(group),
+                            reach.base(),
+                            log(group).chunksTo(reach),
+                            reach.timeMs(),
+                            meeting.view().getFoundingGroups(),
+                            witness));
         }
-        return new ArchivedCut(Instant.ofEpochMilli(timeMs), view, groups);
+        return new ArchivedCut(Instant.ofEpochMilli(meeting.timeMs()), meeting.view(), groups, earlier);
     }
 
     private static Map<Integer, Group.Stage> shapeOf(ClusterState view) {
@@ -128,18 +207,13 @@ public final class ArchivedCluster {
     }
 
     private ClusterState view(int group, Reach reach) throws IOException {
-        ClusterState view = views.get(reach.chunk().view());
-        if (view == null) {
-            view = log(group).objects().readView(reach.chunk().view());
-            views.put(reach.chunk().view(), view);
-        }
-        return view;
+        return log(group).viewOf(reach.chunk());
     }
 
     private ArchivedLog log(int group) throws IOException {
         ArchivedLog log = logs.get(group);
         if (log == null) {
-            log = new ArchivedLog(new GroupObjects(store, id, group));
+            log = new ArchivedLog(new GroupObjects(store, id, group), leftBehind);
             logs.put(group, log);
         }
         return log;

@@ -4,5 +4,10 @@ import dev.tallowpay.control.wire.ClusterState;
 import java.time.Instant;
 import java.util.SortedMap;
 
-/** A time that a cluster can be restored to, its view of that time, and the way to each group's state, by its number. */
-public record ArchivedCut(Instant time, ClusterState view, SortedMap<Integer, GroupRestore> groups) {}
+/**
+ * A time that a cluster can be restored to, its view of that time, and the way to each group's state, by its number.
+ *
+ * @param behind the groups that come back as of an earlier time, since their logs end there
+ */
+public record ArchivedCut(
+        Instant time, ClusterState view, SortedMap<Integer, GroupRestore> groups, SortedMap<Integer, Instant> behind) {}

@@ -1,5 +1,6 @@
 package dev.tallowpay.store.backup;
 
+import dev.tallowpay.control.wire.ClusterState;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Which times one group can be restored to. It lists each folder once, so it does not follow a log that grows. */
 final class ArchivedLog {
@@ -19,8 +21,19 @@ final class ArchivedLog {
     private final List<BaseName> bases;
     private final NavigableSet<Long> hours;
     private final Map<Long, List<ChunkName>> listed = new HashMap<>();
+    private final Map<String, ClusterState> views = new HashMap<>();
+    private final Map<Long, Long> recoveries;
+    private final OptionalLong leftBehind;
 
+    /** Without what the hosts that a recovery left behind have added since. */
     ArchivedLog(GroupObjects objects) throws IOException {
+        this(objects, OptionalLong.empty());
+    }
+
+    /** @param leftBehind the incarnation of such hosts, if it is their log that is wanted */
+    ArchivedLog(GroupObjects objects, OptionalLong leftBehind) throws IOException {
+        this.leftBehind = leftBehind;
+        recoveries = objects.recoveries();
         this.objects = objects;
         bases = objects.bases();
         hours = objects.hours();
@@ -28,6 +41,28 @@ final class ArchivedLog {
 
     GroupObjects objects() {
         return objects;
+    }
+
+    ClusterState viewOf(ChunkName chunk) throws IOException {
+        ClusterState view = views.get(chunk.view());
+        if (view == null) {
+            view = objects.readView(chunk.view());
+            views.put(chunk.view(), view);
+        }
+        return view;
+    }
+
+    /** The other chunks that have this entry of it. */
+    List<ChunkName> twinsOf(ChunkName chunk, long index) throws IOException {
+        List<ChunkName> twins = new ArrayList<>();
+        for (long hour : hours.subSet(
+                GroupObjects.hourOf(chunk.fromMs()), true, GroupObjects.hourOf(chunk.untilMs()) + 1, true)) {
+            chunks(hour).stream()
+                    .filter(other -> !other.equals(chunk) && other.timeline().equals(chunk.timeline()))
+                    .filter(other -> other.firstIndex() <= index && index <= other.lastIndex())
+                    .forEach(twins::add);
+        }
+        return twins;
     }
 
     /** Oldest first. */
@@ -149,6 +184,17 @@ final class ArchivedLog {
         }
     }
 
+    /** One without a view ends no cut, and its timeline keeps it out of the other side's. */
+    private boolean isOfThisSide(ChunkName chunk) throws IOException {
+        if (chunk.view().equals(ChunkName.NO_VIEW)
+                || recoveries.values().stream().allMatch(since -> chunk.untilMs() <= since)) {
+            return true;
+        }
+        long incarnation = viewOf(chunk).getIdentity().getIncarnation();
+        return leftBehind.equals(OptionalLong.of(incarnation))
+                || chunk.untilMs() <= recoveries.getOrDefault(leftBehind.orElse(incarnation), Long.MAX_VALUE);
+    }
+
     private IOException gapAfter(long index, long timeMs) {
         return new DamagedArchiveException("the log of store group %s is missing after entry %s, of %s"
                 .formatted(objects.group(), index, Instant.ofEpochMilli(timeMs)));
@@ -157,7 +203,12 @@ final class ArchivedLog {
     private List<ChunkName> chunks(long hour) throws IOException {
         List<ChunkName> chunks = listed.get(hour);
         if (chunks == null) {
-            chunks = objects.chunks(hour);
+            chunks = new ArrayList<>();
+            for (ChunkName chunk : objects.chunks(hour)) {
+                if (isOfThisSide(chunk)) {
+                    chunks.add(chunk);
+                }
+            }
             listed.put(hour, chunks);
         }
         return chunks;

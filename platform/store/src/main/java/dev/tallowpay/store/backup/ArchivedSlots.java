@@ -141,7 +141,7 @@ public final class ArchivedSlots {
 
     private LogReplay begin(ArchivedLog log, BaseName base) throws IOException {
         Folders.delete(scratch);
-        return new LogReplay(log.objects(), base, view.getFoundingGroups(), scratch);
+        return new LogReplay(log, base, view.getFoundingGroups(), scratch);
     }
 
     private ArchivedLog logOf(int group) throws IOException {

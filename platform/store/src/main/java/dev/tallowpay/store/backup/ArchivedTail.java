@@ -75,14 +75,15 @@ public final class ArchivedTail {
      * @param checkpoint is made, with the state at the log's end, if the replica is {@linkplain Kind#BEHIND behind}
      */
     public TailFinding compare(Path scratch, Path checkpoint) throws IOException {
-        List<Timeline> timelines = timelines();
+        var log = new ArchivedLog(objects);
+        List<Timeline> timelines = timelinesOf(log);
         if (timelines.isEmpty()) {
             return TailFinding.NOTHING;
         }
         try {
             for (Timeline timeline : perhapsLacking(timelines, scratch)) {
                 Folders.delete(scratch);
-                TailFinding finding = replay(timeline, scratch, checkpoint);
+                TailFinding finding = replay(log, timeline, scratch, checkpoint);
                 if (finding.kind() != Kind.WHOLE || !finding.damage().isEmpty()) {
                     return finding;
                 }
@@ -94,8 +95,7 @@ public final class ArchivedTail {
     }
 
     /** Newest first. */
-    private List<Timeline> timelines() throws IOException {
-        var log = new ArchivedLog(objects);
+    private static List<Timeline> timelinesOf(ArchivedLog log) throws IOException {
         Set<String> seen = new HashSet<>();
         List<Timeline> timelines = new ArrayList<>();
         for (BaseName base : log.bases().reversed()) {
@@ -161,8 +161,8 @@ public final class ArchivedTail {
         return ForgottenTerms.acceptedBetween(term, lastWrite.term());
     }
 
-    private TailFinding replay(Timeline timeline, Path root, Path checkpoint) throws IOException {
-        try (var replay = new LogReplay(objects, timeline.base(), foundingGroups, root, RocksStateMachine.SMALL)) {
+    private TailFinding replay(ArchivedLog log, Timeline timeline, Path root, Path checkpoint) throws IOException {
+        try (var replay = new LogReplay(log, timeline.base(), foundingGroups, root, RocksStateMachine.SMALL)) {
             String damage = "";
             try {
                 replay.until(timeline.chunks(), _ -> false);

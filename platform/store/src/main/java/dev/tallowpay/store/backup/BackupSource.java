@@ -25,6 +25,9 @@ public interface BackupSource {
     /** Reads the group's mark from the archive, and throws unless this replica leads with a history that has it. */
     void requireArchivedMark() throws IOException, InterruptedException;
 
+    /** The newest that it has. */
+    ClusterState view();
+
     Point applied() throws IOException;
 
     /** Returns once an entry of at least this time is applied. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -29,6 +30,7 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
     private static final String BASES = "bases";
     private static final String PIECES = "pieces";
     private static final String VIEWS = "views";
+    private static final String RECOVERIES = "recoveries";
 
     static List<Long> clustersIn(ObjectStore store) throws IOException {
         return store.list(CLUSTERS, "", Integer.MAX_VALUE).stream()
@@ -147,6 +149,20 @@ record GroupObjects(ObjectStore store, long cluster, int group) {
 
     ClusterState readView(String name) throws IOException {
         return ClusterState.parseFrom(get(VIEWS, name));
+    }
+
+    void addRecovery(long fromIncarnation, long timeMs) throws IOException {
+        put(RECOVERIES, HexFormat.of().toHexDigits(fromIncarnation) + "-" + timeMs, new byte[0]);
+    }
+
+    /** For each incarnation of the cluster that {@code recover} has ended, the time from which this group went on without it. */
+    Map<Long, Long> recoveries() throws IOException {
+        return list(RECOVERIES)
+                .filter(name -> name.matches("\\p{XDigit}{16}-\\d{1,18}"))
+                .collect(Collectors.toMap(
+                        name -> HexFormat.fromHexDigitsToLong(name, 0, 16),
+                        name -> Long.valueOf(name.substring(17)),
+                        Math::min));
     }
 
     byte[] readSegment(ObjectRef object, long offset, int bytes, Predicate<byte[]> check) throws IOException {

@@ -2,9 +2,16 @@ package dev.tallowpay.store.backup;
 
 import dev.tallowpay.files.Folders;
 import dev.tallowpay.files.Sha256;
+import dev.tallowpay.store.api.Deliver;
+import dev.tallowpay.store.api.Mark;
+import dev.tallowpay.store.api.Parcel;
+import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.ObjectRef;
+import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.history.HistoryFiles;
 import dev.tallowpay.store.replica.Entries;
+import dev.tallowpay.store.state.LogEntry;
+import dev.tallowpay.store.state.RocksStateMachine;
 import dev.tallowpay.store.state.SavedState;
 import dev.tallowpay.store.table.StorageException;
 import java.io.IOException;
@@ -14,17 +21,33 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Makes one group's state at a cut, from a base and the log after it. It only reads the archive. */
 public final class GroupRestore {
+    /** Stands for whatever the group did after its log in the archive ends. No real epoch is likely to have this number. */
+    private static final Mark NEVER_SENT =
+            Mark.newBuilder().setEpoch(Long.MIN_VALUE).build();
+
+    private final ArchivedLog log;
     private final GroupObjects objects;
     private final BaseName base;
     private final List<ChunkName> chunks;
     private final long cutMs;
     private final int foundingGroups;
+    private final OptionalInt witness;
 
-    GroupRestore(GroupObjects objects, BaseName base, List<ChunkName> chunks, long cutMs, int foundingGroups) {
-        this.objects = objects;
+    /** @param witness a group that is restored to a later time, if there is one. This one then starts with lost history */
+    GroupRestore(
+            ArchivedLog log,
+            BaseName base,
+            List<ChunkName> chunks,
+            long cutMs,
+            int foundingGroups,
+            OptionalInt witness) {
+        this.log = log;
+        this.witness = witness;
+        objects = log.objects();
         this.base = base;
         this.chunks = chunks;
         this.cutMs = cutMs;
@@ -40,10 +63,11 @@ public final class GroupRestore {
         Path root = folder.resolve("replaying");
         Path checkpoint = root.resolve("checkpoint");
         long index;
-        try (LogReplay replay = new LogReplay(objects, base, foundingGroups, root)) {
+        try (LogReplay replay = new LogReplay(log, base, foundingGroups, root)) {
             if (!replay.until(chunks, batch -> Entries.timeAfter(0, batch) > cutMs)) {
                 throw new DamagedArchiveException("the log of store group " + objects.group() + " ends before the cut");
             }
+            witness.ifPresent(other -> tellOfLoss(replay.state(), other));
             index = replay.checkpoint(checkpoint);
         } catch (StorageException e) {
             throw new IOException(e.getMessage(), e);
@@ -58,6 +82,23 @@ public final class GroupRestore {
         }
         Folders.delete(root);
         return index;
+    }
+
+    /** The other group may have used a reservation that this one lacks, and no comparison of their credits would show that. */
+    private void tellOfLoss(RocksStateMachine state, int other) {
+        Parcel.Builder parcel = Parcel.newBuilder().setSource(other).setDestination(objects.group());
+        parcel.getRecollectionBuilder().addReceived(NEVER_SENT.toBuilder().setSequence(cutMs));
+        Request request = Request.newBuilder()
+                .setCommand(Command.newBuilder().setDeliver(Deliver.newBuilder().addParcels(parcel)))
+                .build();
+        state.apply(
+                new LogEntry(
+                        state.appliedIndex() + 1,
+                        state.appliedTerm(),
+                        state.appliedTimeMillis(),
+                        state.timeMs(),
+                        List.of(request.toByteArray())),
+                false);
     }
 
     private void fetchHistory(Path checkpoint) throws IOException {

@@ -23,25 +23,28 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A group's state that serves nobody, made from a base and the archived log after it. */
 final class LogReplay implements AutoCloseable {
     static final MemoryBudget MEMORY = MemoryBudget.forHeap(512 << 20);
 
+    private final ArchivedLog log;
     private final GroupObjects objects;
     private final Path root;
     private final long baseIndex;
     private final RocksStateMachine state;
     private final List<Mark> openings = new ArrayList<>();
+    private @Nullable String lastApplied;
 
     /** The state's files stay in {@code root}, which must hold nothing yet. */
-    LogReplay(GroupObjects objects, BaseName base, int foundingGroups, Path root) throws IOException {
-        this(objects, base, foundingGroups, root, MEMORY);
+    LogReplay(ArchivedLog log, BaseName base, int foundingGroups, Path root) throws IOException {
+        this(log, base, foundingGroups, root, MEMORY);
     }
 
-    LogReplay(GroupObjects objects, BaseName base, int foundingGroups, Path root, MemoryBudget memory)
-            throws IOException {
-        this.objects = objects;
+    LogReplay(ArchivedLog log, BaseName base, int foundingGroups, Path root, MemoryBudget memory) throws IOException {
+        this.log = log;
+        objects = log.objects();
         this.root = root;
         baseIndex = base.index();
         state = RocksStateMachine.unopened(
@@ -63,27 +66,50 @@ final class LogReplay implements AutoCloseable {
 
     /** Applies the entries before the first that passes the test. Returns whether there was such an entry. */
     boolean until(List<ChunkName> chunks, Predicate<Batch> stops) throws IOException {
-        String lastApplied = null;
         for (ChunkName name : chunks) {
-            LogChunk chunk = objects.read(name);
-            int had = (int) (state.appliedIndex() + 1 - chunk.getFirstIndex());
-            if (had < 0
-                    || had >= chunk.getEntriesCount()
-                    || (lastApplied != null && !lastApplied.equals(sha256Before(had, chunk)))) {
-                throw new DamagedArchiveException(name.text() + " does not follow the log before it");
-            }
-            for (LogChunk.Item item : chunk.getEntriesList().subList(had, chunk.getEntriesCount())) {
-                if (stops.test(Fence.open(item.getPayload()))) {
+            while (state.appliedIndex() < name.lastIndex()) {
+                if (until(name, readOrReplace(name), stops)) {
                     return true;
                 }
-                apply(Entry.newBuilder()
-                        .setTerm(item.getTerm())
-                        .setPayload(item.getPayload())
-                        .build());
             }
-            lastApplied = sha256Before(chunk.getEntriesCount(), chunk);
         }
         return false;
+    }
+
+    private boolean until(ChunkName name, LogChunk chunk, Predicate<Batch> stops) throws IOException {
+        int had = (int) (state.appliedIndex() + 1 - chunk.getFirstIndex());
+        if (had < 0
+                || had >= chunk.getEntriesCount()
+                || (lastApplied != null && !lastApplied.equals(sha256Before(had, chunk)))) {
+            throw new DamagedArchiveException(name.text() + " does not follow the log before it");
+        }
+        for (LogChunk.Item item : chunk.getEntriesList().subList(had, chunk.getEntriesCount())) {
+            if (stops.test(Fence.open(item.getPayload()))) {
+                return true;
+            }
+            apply(Entry.newBuilder()
+                    .setTerm(item.getTerm())
+                    .setPayload(item.getPayload())
+                    .build());
+        }
+        lastApplied = sha256Before(chunk.getEntriesCount(), chunk);
+        return false;
+    }
+
+    /** A deposed leader and its heir may both have sent the next entry. */
+    private LogChunk readOrReplace(ChunkName name) throws IOException {
+        try {
+            return objects.read(name);
+        } catch (DamagedArchiveException damage) {
+            for (ChunkName other : log.twinsOf(name, state.appliedIndex() + 1)) {
+                try {
+                    return objects.read(other);
+                } catch (DamagedArchiveException e) {
+                    damage.addSuppressed(e);
+                }
+            }
+            throw damage;
+        }
     }
 
     @Override

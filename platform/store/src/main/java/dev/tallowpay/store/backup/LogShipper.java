@@ -14,7 +14,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Takes a leader's committed log to the archive. It keeps nothing that it cannot learn there again, so any step may fail,
@@ -76,11 +78,21 @@ final class LogShipper {
         addedHour = -1;
         addedView = Optional.empty();
         addedViewName = ChunkName.NO_VIEW;
-        var log = new ArchivedLog(objects);
-        Optional<ChunkName> last = log.last();
+        ClusterState view = source.view();
+        Map<Long, Long> recoveries = objects.recoveries();
+        long own = view.getIdentity().getIncarnation();
+        long former = view.getPredecessor().getIdentity().getIncarnation();
+        // The hosts that a recovery left behind may still be adding to the timeline from before it.
+        long recoveredMs = view.hasPredecessor() ? recoveries.getOrDefault(former, Long.MAX_VALUE) : 0;
+        var log = new ArchivedLog(objects, recoveries.containsKey(own) ? OptionalLong.of(own) : OptionalLong.empty());
+        Optional<ChunkName> last = log.last().filter(chunk -> chunk.untilMs() > recoveredMs);
         Optional<End> resumed = last.isPresent() ? resumeAfter(last.get(), log) : Optional.empty();
         if (resumed.isEmpty()) {
-            return beginTimeline();
+            End begun = beginTimeline();
+            if (recoveredMs == Long.MAX_VALUE) {
+                objects.addRecovery(former, begun.timeMs());
+            }
+            return begun;
         }
         lastChunk = last;
         return resumed.get();

@@ -116,6 +116,11 @@ final class ShippedReplica implements BackupSource {
     }
 
     @Override
+    public ClusterState view() {
+        return group.view();
+    }
+
+    @Override
     public Point applied() throws IOException {
         return applier.ask(state -> new Point(state.appliedIndex(), state.timeMs()));
     }

@@ -86,6 +86,12 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
         return new EntryId(log.size(), term, 0, state.checksumOf(log.size()).orElseThrow());
     }
 
+    void catchUpWith(LoggedGroup leader) throws IOException {
+        for (Stretch next : leader.log.subList(log.size(), leader.log.size())) {
+            append(Batch.parseFrom(next.entries().getFirst().getPayload()));
+        }
+    }
+
     void dropLog() {
         droppedThrough = log.size();
     }
@@ -154,6 +160,11 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
         if (lacksMark) {
             throw new IOException("lost history");
         }
+    }
+
+    @Override
+    public ClusterState view() {
+        return view.orElse(ClusterState.getDefaultInstance());
     }
 
     @Override

@@ -7,8 +7,10 @@ import dev.tallowpay.archive.ArchiveLocation;
 import dev.tallowpay.archive.ObjectStore;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.Identity;
 import dev.tallowpay.files.Sha256;
 import dev.tallowpay.store.api.v4.Answer;
+import dev.tallowpay.store.state.Agreement;
 import dev.tallowpay.store.state.Build;
 import dev.tallowpay.store.state.StateFiles;
 import dev.tallowpay.store.state.StateMachine;
@@ -213,6 +215,94 @@ class ShippingTest {
             Files.write(object, right);
         }
         assertThat(restore(time)).isEqualTo(time);
+    }
+
+    @Test
+    void aDamagedChunkIsNotNeededIfADeposedLeaderSentItsEntriesToo() throws Exception {
+        shipAll();
+        var deposed = new LogShipper(groups.getFirst(), objects(0));
+        pay(0);
+        long paid = nowMs;
+        List<Path> before = files();
+        ship(0);
+        deposed.ship();
+        List<Path> twins =
+                files().stream().filter(file -> !before.contains(file)).toList();
+        shipAll();
+
+        assertThat(twins).hasSize(2);
+        for (Path chunk : twins) {
+            byte[] right = Files.readAllBytes(chunk);
+            Files.writeString(chunk, "wrong");
+            assertThat(restore(paid)).isEqualTo(paid);
+            Files.write(chunk, right);
+        }
+    }
+
+    @Test
+    void theHostsThatARecoveryLeftBehindDoNotSpoilItsBackup() throws Exception {
+        try (var left = new LoggedGroup(dir.resolve("left"), 0, () -> nowMs)) {
+            LoggedGroup recovered = groups.getFirst();
+            ClusterState.Builder view = view(1, 0).orElseThrow().toBuilder();
+            Identity first = Identity.newBuilder().setIncarnation(7).build();
+            left.view = Optional.of(view.setIdentity(first).build());
+            var rival = new LogShipper(left, objects(0));
+            new BaseShipper(left, objects(0), dir.resolve("base")).shipIfDue(rival.end());
+            rival.ship();
+            recovered.catchUpWith(left);
+
+            view.getPredecessorBuilder().setIdentity(first);
+            recovered.view = Optional.of(
+                    view.setIdentity(Identity.newBuilder().setIncarnation(9)).build());
+            recovered.elect();
+            nowMs += 2_000;
+            ship(0);
+            recovered.ask(Build.transfer(recovered.shopper, "here", recovered.merchant, 1));
+            left.ask(Build.transfer(left.shopper, "there", left.merchant, 2));
+            nowMs += 2_000;
+            ship(0);
+            long endMs = nowMs - 1;
+            nowMs += 2_000;
+            rival.ship();
+
+            assertThat(restore(nowMs)).isEqualTo(endMs);
+            assertThat(ArchivedCluster.allIn(archive))
+                    .extracting(ArchivedCluster::id)
+                    .containsExactly("0000000000000001", "0000000000000001-0000000000000007");
+            assertThat(ArchivedCluster.allIn(archive)
+                            .getLast()
+                            .cut(Instant.ofEpochMilli(nowMs))
+                            .map(ArchivedCut::time))
+                    .contains(Instant.ofEpochMilli(nowMs - 1));
+        }
+    }
+
+    @Test
+    void aGroupThatWasDownComesBackAsItsLogEndsAndKnowsOfItsLoss() throws Exception {
+        shipAll();
+        pay(0);
+        shipAll();
+        LoggedGroup alive = groups.getLast();
+        nowMs += HOUR;
+        alive.ask(Build.transfer(alive.shopper, "late", alive.merchant, 5));
+        ship(1);
+
+        ArchivedCut cut = ArchivedCluster.allIn(archive)
+                .getFirst()
+                .fullestCut(Instant.ofEpochMilli(nowMs))
+                .orElseThrow();
+
+        assertThat(cut.groups()).containsOnlyKeys(0, 1);
+        for (var group : cut.groups().entrySet()) {
+            Path state = dir.resolve("restored-" + group.getKey());
+            LoggedGroup source = groups.get(group.getKey());
+            group.getValue().into(Files.createDirectories(StateFiles.live(state)), true);
+            try (StateMachine restored = LoggedGroup.open(state, group.getKey())) {
+                assertThat(source.contentsOf(restored).subList(0, 2))
+                        .isEqualTo(source.truth.lastEntry().getValue().subList(0, 2));
+                assertThat(Agreement.lostHistory(restored.status())).isEqualTo(group.getKey() == 0);
+            }
+        }
     }
 
     @Test

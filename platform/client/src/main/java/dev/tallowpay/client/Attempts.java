@@ -9,6 +9,7 @@ import dev.tallowpay.client.connection.Home;
 import dev.tallowpay.client.connection.Welcome;
 import dev.tallowpay.client.http.Answer;
 import dev.tallowpay.client.http.HttpConnection;
+import dev.tallowpay.client.http.UnprocessedException;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.RetryPlan;
 import dev.tallowpay.overload.threads.OwnThreads;
@@ -152,10 +153,13 @@ final class Attempts<T> {
                 return;
             }
             noAnswer(failure.toString());
-            next(
-                    failure instanceof TimeoutException
-                            ? intention().silent(now, random)
-                            : intention().disconnected(now - sentAt, now, random));
+            if (failure instanceof TimeoutException) {
+                next(intention().silent(now, random));
+            } else if (failure instanceof UnprocessedException) {
+                next(intention().unprocessed(now - sentAt, now, random));
+            } else {
+                next(intention().disconnected(now - sentAt, now, random));
+            }
         });
     }
 

@@ -51,6 +51,7 @@ public final class Intention {
     private int gateway;
     private int number = 1;
     private int failedConnects;
+    private int goAways;
     private long dueAt;
     private @Nullable String ticket;
     private boolean greetsFirst;
@@ -278,6 +279,23 @@ public final class Intention {
             return giveUpAt - now > 0;
         }
         return lockedOut(now, random);
+    }
+
+    /**
+     * The request crossed a GOAWAY, so it was no attempt. A proxy sends one every so many requests, and then takes a new connection.
+     *
+     * @return whether to try again, usually at once
+     */
+    boolean unprocessed(long ageNanos, long now, RandomGenerator random) {
+        if (++goAways > MAX_CONNECT_TRIES) {
+            return lockedOut(now, random);
+        }
+        if (ageNanos > LATE_CONNECTION_NANOS) {
+            // It was held up, perhaps with many others.
+            return unsent(Dial.OPENED, ageNanos, now, random);
+        }
+        dueAt = now;
+        return giveUpAt - now > 0;
     }
 
     /** Whether a connection that took this long to make must not carry the attempt. Report it with {@link #unsent}. */

@@ -39,6 +39,26 @@ class IntentionTest {
     }
 
     @Test
+    void aRequestThatCrossedAGoAwayGoesAgainAsItWasButNotForEver() {
+        for (int i = 0; i < 8; i++) {
+            assertThat(write.unprocessed(0, i, random)).isTrue();
+            assertThat(write.dueAt()).isEqualTo(i);
+        }
+        assertThat(write.number()).isEqualTo(1);
+
+        write.unprocessed(0, 8, random);
+        assertThat(write.greetsFirst()).isTrue();
+        assertThat(write.outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void oneThatWasHeldUpBeforeThatAsksForRoom() {
+        write.unprocessed(2 * SECOND, 2 * SECOND, random);
+
+        assertThat(write.greetsFirst()).isTrue();
+    }
+
+    @Test
     void givesUpWithoutATicketOrBeyondItsPatience() {
         assertThat(write.answered(Outcome.REFUSED, 100, null, 0)).isFalse();
         assertThat(write.answered(Outcome.REFUSED, 90_000, "t", 0)).isFalse();

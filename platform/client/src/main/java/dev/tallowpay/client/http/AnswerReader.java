@@ -7,6 +7,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http2.Http2GoAwayFrame;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,6 +29,15 @@ final class AnswerReader extends SimpleChannelInboundHandler<FullHttpResponse> {
                     response.headers(),
                     response.content().toString(UTF_8)));
         }
+    }
+
+    /** Netty tells only the streams beyond the frame's last one. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof Http2GoAwayFrame) {
+            answer.completeExceptionally(new UnprocessedException());
+        }
+        ReferenceCountUtil.release(event);
     }
 
     @Override

@@ -61,6 +61,30 @@ class Http2WireTest {
         }
     }
 
+    @Test
+    void onlyARequestBeyondAGoAwayIsKnownToBeUnprocessed() {
+        try (var wire = new Wire()) {
+            HttpConnection connection = wire.connection();
+            wire.open();
+            var taken = connection.send("POST", "/v1/checkouts", Map.of(), "{}", false);
+            var crossed = connection.send("POST", "/v1/checkouts", Map.of(), "{}", false);
+
+            wire.channel.writeInbound(Unpooled.buffer()
+                    .writeMedium(8)
+                    .writeByte(Http2FrameTypes.GO_AWAY)
+                    .writeByte(0)
+                    .writeInt(0)
+                    .writeInt(3)
+                    .writeInt(0));
+            wire.channel.finishAndReleaseAll();
+
+            assertThat(crossed.handle((answer, why) -> why instanceof UnprocessedException))
+                    .isCompletedWithValue(true);
+            assertThat(taken.handle((answer, why) -> why instanceof UnprocessedException))
+                    .isCompletedWithValue(false);
+        }
+    }
+
     private static final class Wire implements Transport<HttpConnection>, AutoCloseable {
         private static final URI URL = URI.create("http://127.0.0.1");
 

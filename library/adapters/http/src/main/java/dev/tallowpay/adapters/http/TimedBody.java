@@ -29,6 +29,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
     private volatile boolean brokenOff;
     private volatile boolean readerFailed;
     private volatile boolean readAsStream;
+    private volatile boolean whole;
     private boolean finished;
 
     TimedBody(
@@ -42,7 +43,7 @@ final class TimedBody<T> implements BodySubscriber<T> {
 
     /** Of a call that failed: whether the reader was the cause, and not the peer or the deadline. */
     boolean failedByItself() {
-        return !brokenOff && (readerFailed || ended.get());
+        return !brokenOff && (readerFailed || (ended.get() && !whole));
     }
 
     @Override
@@ -105,8 +106,14 @@ final class TimedBody<T> implements BodySubscriber<T> {
     public synchronized void onComplete() {
         if (!finished) {
             finished = true;
+            whole = !ended.get();
             end();
-            reader.onComplete();
+            try {
+                reader.onComplete();
+            } catch (RuntimeException own) {
+                readerFailed = true;
+                throw own;
+            }
         }
     }
 }

@@ -128,6 +128,11 @@ public final class AdmissionController {
         fleet.linkAlive(at);
     }
 
+    /** Without this, a fall of the traffic by two thirds is taken for a cut, and the surge after it for retries. */
+    public void callRollWith(RollCall roll) {
+        fleet.dip.roll = roll;
+    }
+
     /** Hears that this server is stopping, so that its silence is no fault. */
     public void leave() {
         fleet.leave();
@@ -175,7 +180,7 @@ public final class AdmissionController {
             baseline += population.steady();
             ownBaseline += population.steady() * population.part();
         }
-        Report own = fleet.tick(now, baseline, ownBaseline);
+        Report own = fleet.tick(now, baseline, ownBaseline, populations);
         Report counts = fleet.counts();
         allClasses.tick(now, first, counts.total(Stat.OWED), counts.total(Stat.LENT));
         double slotsPerSecond = 0;

@@ -3,6 +3,7 @@ package dev.tallowpay.overload.admission;
 import dev.tallowpay.overload.admission.Report.State;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What this server knows of the whole fleet, itself included, as of the last tick. */
@@ -34,15 +35,20 @@ final class Fleet {
 
     final int self;
     final Idleness idleness;
+    final Dip dip = new Dip();
     private final int populations;
     private final long startedAt;
     private final Habits habits;
     private final Map<Integer, Heard> peers = new HashMap<>();
+    private final Fall ofAll = new Fall();
+
+    /** Leaves out the populations that are {@linkplain Population#longCapped long under the ceiling}. */
+    private final Fall ofTheRest = new Fall();
+
     private int servers = 1;
     private long ticks;
     private long tickedAt;
     private long wokeAt;
-    private boolean whole = true;
     private boolean heardAll;
     private boolean oneLeaves;
     private long arrivalAt;
@@ -52,6 +58,7 @@ final class Fleet {
     private boolean silent;
     private boolean struck;
     private boolean resting;
+    private boolean byChoice;
     private Report own;
     private Report incoming;
     private Report counts;
@@ -114,14 +121,19 @@ final class Fleet {
         return demand;
     }
 
-    /** Whether callers may have been unable to reach some server in the last tick. */
-    boolean silent() {
-        return silent;
+    /**
+     * Whether those callers may have been unable to reach some server in the last tick. Where each server has too little
+     * traffic to see a short gap, a fall of the sum still shows it. One that lasts concerns only those who fell with it.
+     */
+    boolean silent(Population callers) {
+        boolean justFell = ofAll.deep() && tickedAt - ofAll.beganAt() < MissingRequests.EXCUSED_NANOS;
+        boolean fallen = callers.longCapped(tickedAt) ? ofAll.deep() : (justFell || ofTheRest.deep()) && !dip.proven();
+        return silent || (fallen && !byChoice);
     }
 
-    /** Whether callers have stopped who can still be reached, and no server is silent. */
-    boolean resting() {
-        return resting && !silent;
+    /** Whether callers have stopped or slowed who can still be reached, and no server is silent. */
+    boolean resting(Population callers) {
+        return (resting || dip.proven()) && !silent(callers);
     }
 
     /** Whether the others' reports have come, or have had time to. */
@@ -136,7 +148,12 @@ final class Fleet {
 
     /** Whether every server has its usual callers. */
     boolean whole() {
-        return whole;
+        return !silent && !oneLeaves && (byChoice || !ofAll.deep());
+    }
+
+    /** The same, of one population. */
+    boolean whole(Population callers) {
+        return !silent(callers) && !oneLeaves;
     }
 
     /** Whether this server's usual traffic has stopped, or is about to. */
@@ -178,7 +195,11 @@ final class Fleet {
             return State.SERVING;
         }
         boolean reachable = aliveAt - arrivalAt > 0 && now - aliveAt < ALIVE_NANOS;
-        return reachable || pausesByChoice() ? State.RESTING : State.SILENT;
+        if (reachable || pausesByChoice()) {
+            return State.RESTING;
+        }
+        // A server that rests would excuse the others' fall too.
+        return dip.proven() ? State.SERVING : State.SILENT;
     }
 
     /** A gap in which this process stood still is none of the callers' doing. */
@@ -200,7 +221,7 @@ final class Fleet {
      * @param baseline the fleet's usual arrivals a second
      * @param ownBaseline this server's
      */
-    Report tick(long now, double baseline, double ownBaseline) {
+    Report tick(long now, double baseline, double ownBaseline, List<Population> all) {
         this.ownBaseline = ownBaseline * servers < STRAY_PART * baseline ? 0 : ownBaseline;
         ticks++;
         long sinceTick = now - tickedAt;
@@ -235,21 +256,30 @@ final class Fleet {
                 resting |= peer.report.state == State.RESTING;
             }
         }
-        // Where each server has too little traffic to see a short gap, the sum still shows it.
-        double expected = baseline * TICK_NANOS / 1e9;
-        silent |= !resting
-                && !pausesByChoice()
-                && expected > 2 * LEAST_MISSING
-                && arrivals(closed) + arrivals(others) < expected / 3;
+        byChoice = resting || pausesByChoice();
+        judge(ofAll, all, closed);
+        judge(ofTheRest, all.stream().filter(each -> !each.longCapped(now)).toList(), closed);
+        dip.tick(now, ofTheRest, wokeAt, !leaving && heard == peers.size());
         demand = previous.total(Stat.DEMAND) + others.total(Stat.DEMAND);
         previous = closed;
         heardAll = heard >= servers - 1;
         oneLeaves = leaving;
-        whole = !silent && !leaving;
         return closed;
     }
 
-    private static double arrivals(Report report) {
-        return report.total(Stat.FIRST) + report.total(Stat.LATE) + report.total(Stat.REPEATS);
+    private void judge(Fall fall, List<Population> of, Report closed) {
+        double arrivals = 0;
+        double usual = 0;
+        for (Population each : of) {
+            arrivals += arrivals(closed, each.index) + arrivals(others, each.index);
+            usual += each.steady();
+        }
+        fall.tick(tickedAt, arrivals, usual, silent || resting);
+    }
+
+    private static double arrivals(Report report, int population) {
+        return report.get(population, Stat.FIRST)
+                + report.get(population, Stat.LATE)
+                + report.get(population, Stat.REPEATS);
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class MissingRequests {
     /** A sign that callers only rest comes within this time. */
-    private static final long EXCUSED_NANOS = Duration.ofSeconds(2).toNanos();
+    static final long EXCUSED_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A shorter silence makes no caller time out, so each request comes once, and soon. */
     private static final long HICCUP_NANOS = Duration.ofSeconds(1).toNanos();

@@ -20,7 +20,7 @@ final class Population {
     private static final long LONGEST_CEILING_NANOS = Fleet.LONGEST_SILENCE_NANOS + PATIENCE_NANOS;
 
     /** At a lower rate, all that a fault of 10 s leaves missing fits into a window's spare. */
-    private static final double LEAST_RATE = 18;
+    static final double LEAST_RATE = 18;
 
     /** A report is saved each second, and the refusals of that second may fill this much more. */
     private static final long UNSAVED_SLOTS_NANOS = Duration.ofMillis(7_200).toNanos();
@@ -102,6 +102,11 @@ final class Population {
         return capped;
     }
 
+    /** Whether it has been under the ceiling for too long for that to turn out needless. */
+    boolean longCapped(long now) {
+        return capped && now - uncappedAt > MissingRequests.EXCUSED_NANOS;
+    }
+
     /** Whether the ceiling will still be on then, unless the missing requests come first. */
     boolean cappedAt(long then) {
         return capped && then - missing.expiresAt() < 0;
@@ -170,11 +175,12 @@ final class Population {
         double first = counts.get(index, Stat.FIRST);
         double late = counts.get(index, Stat.LATE);
         double repeats = counts.get(index, Stat.REPEATS);
-        double usual = baseline() * seconds * (fleet.silent() || fleet.whole() ? 1 : HANDED_OVER);
+        boolean whole = fleet.whole(this);
+        double usual = baseline() * seconds * (fleet.silent(this) || whole ? 1 : HANDED_OVER);
         double polls = Math.max(0, Math.min(repeats, usual - first));
         arrived = first + polls + late;
-        missing.tick(now, seconds, usual, first + polls, late, !fleet.whole());
-        if (fleet.resting()) {
+        missing.tick(now, seconds, usual, first + polls, late, !whole);
+        if (fleet.resting(this)) {
             missing.excuse(now);
         }
         if (now - uncappedAt > LONGEST_CEILING_NANOS) {
@@ -191,7 +197,7 @@ final class Population {
 
         double ownFirst = own.get(index, Stat.FIRST);
         demand += (ownFirst / seconds - demand) * Math.min(1, seconds / DEMAND_MEMORY_SECONDS);
-        if (!capped && fleet.whole()) {
+        if (!capped && whole) {
             double kept = Math.max(0, 1 - first / PART_REQUESTS);
             ownRequests = kept * ownRequests + ownFirst;
             fleetRequests = kept * fleetRequests + first;

@@ -17,12 +17,19 @@ class EndedImportTest {
         });
     }
 
-    /** Expected to fail: see journal/capacity-search.md. It passes for as long as the bug shows. */
     @Test
-    void aDipLongAfterwardsStillStartsTheCeiling() {
-        assertThat(dipStartsCeiling(10_000))
-                .as("this known issue seems cured: expect false")
-                .isTrue();
+    void aDipLongAfterwardsStartsNoCeiling() {
+        assertThat(dipStartsCeiling(10_000)).isFalse();
+    }
+
+    @Test
+    void aCutOfMostOfTheOtherCallersStillDoes() {
+        server.traffic(2000, 10_000, 30_000, caller -> {});
+        server.traffic(500, 30_000, 34_000, caller -> {});
+        server.traffic(3500, 34_000, 37_000, caller -> {});
+        server.runUntil(37_000);
+
+        assertThat(server.served(34_000, 37_000)).isBetween(6000, 7200);
     }
 
     @Test

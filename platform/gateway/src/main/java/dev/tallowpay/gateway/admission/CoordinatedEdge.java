@@ -9,6 +9,7 @@ import dev.tallowpay.overload.TicketOffice;
 import dev.tallowpay.overload.WaitQueue;
 import dev.tallowpay.overload.admission.AdmissionController;
 import dev.tallowpay.overload.admission.AdmissionSettings;
+import dev.tallowpay.overload.admission.RollCall;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
@@ -220,5 +221,10 @@ public final class CoordinatedEdge implements Edge {
     @Override
     public void linkAlive(long at) {
         controller.linkAlive(at);
+    }
+
+    @Override
+    public void callRollWith(RollCall roll) {
+        controller.callRollWith(roll);
     }
 }

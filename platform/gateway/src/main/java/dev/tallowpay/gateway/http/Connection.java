@@ -49,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean abandoning;
     private boolean leaving;
     private boolean lingering;
+    private boolean proxied;
 
     private int inProgress;
     private long activeIn;
@@ -251,7 +252,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** After a request that got no prompt answer, the kernel would acknowledge the next in a packet of its own. */
     void delayAcknowledgements() {
         if (channel.isActive()) {
-            ((EpollSocketChannel) channel).config().setTcpQuickAck(false);
+            socket().config().setTcpQuickAck(false);
         }
     }
 
@@ -259,8 +260,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!channel.isActive()) {
             return LinkWatch.Delivery.ACKNOWLEDGED;
         }
-        EpollTcpInfo tcp = ((EpollSocketChannel) channel).tcpInfo();
+        EpollTcpInfo tcp = socket().tcpInfo();
         return LinkWatch.Delivery.of(tcp.unacked(), tcp.retransmits(), tcp.probes());
+    }
+
+    EpollSocketChannel socket() {
+        return (EpollSocketChannel) channel;
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    /** A request's headers have come. */
+    void enrol(Inbound request) {
+        proxied = request.proxied();
+        all.roll().onRequest(this, request, readAt);
     }
 
     /** For a protocol without pings. */
@@ -272,7 +288,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** A closed connection has nothing unacknowledged either, and proves nothing. */
     void reportAlive(long at) {
-        if (channel.isActive() && !lingering) {
+        if (channel.isActive() && !lingering && !proxied) {
             all.handler().linkAlive(at);
         }
     }
@@ -387,7 +403,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!lingering) {
             lingering = true;
             setReading(true);
-            new Linger(this, (EpollSocketChannel) channel).begin();
+            new Linger(this, socket()).begin();
         }
     }
 

@@ -54,6 +54,7 @@ final class Connections {
     private final RequestHandler handler;
     private final Horizon horizon;
     private final KeepAliveWatch keepAlive;
+    private final Roll roll = new Roll();
     private final Rationed backlogs;
     private final HeaderEncoder headerEncoder = new HeaderEncoder();
     private final long sweepsPerIdleLimit;
@@ -315,6 +316,10 @@ final class Connections {
 
     KeepAliveWatch keepAlive() {
         return keepAlive;
+    }
+
+    Roll roll() {
+        return roll;
     }
 
     Horizon horizon() {

@@ -22,6 +22,8 @@ public enum Header {
     IF_NONE_MATCH("If-None-Match"),
     IF_UNMODIFIED_SINCE("If-Unmodified-Since"),
     ORIGIN("Origin"),
+    FORWARDED("Forwarded"),
+    FORWARDED_FOR("X-Forwarded-For"),
     // Only in answers from here on.
     CONTENT_TYPE("Content-Type"),
     CACHE_CONTROL("Cache-Control"),
@@ -74,6 +76,8 @@ public enum Header {
                 || this == IF_MATCH
                 || this == IF_NONE_MATCH
                 || this == ORIGIN
+                || this == FORWARDED
+                || this == FORWARDED_FOR
                 || this == TRACEPARENT;
     }
 

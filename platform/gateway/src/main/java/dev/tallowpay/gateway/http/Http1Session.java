@@ -136,8 +136,8 @@ final class Http1Session extends SimpleChannelInboundHandler<HttpObject> impleme
         receivingSince = Math.min(receivingSince, connection.all().sweep());
         owesContinue = HttpUtil.is100ContinueExpected(head);
         connection.requestBegan();
-        // That a proxy can be reached says nothing of its callers.
-        if (!head.headers().contains("x-forwarded-for") && !head.headers().contains("forwarded")) {
+        connection.enrol(request);
+        if (!request.proxied()) {
             connection.watchWhenQuiet();
         }
         connection.hold(request.heldBytes());

@@ -64,6 +64,7 @@ final class Http2Requests {
         // Cancelling gains a flooder nothing, because a request is in progress until it is answered.
         int busy = Math.max(connection.inProgress(), streams.size());
         Inbound request = head.finish();
+        connection.enrol(request);
         request.notReadyBefore(connection.age().arrivedAt());
         request.setAlone(busy == 0 && input.holdsOneRequest());
         if ((connection.abandonsRequest() || (fromDevice && connection.abandonsDevice(request)))

@@ -31,6 +31,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
     private static final long CLOSE_PING = 0;
     private static final long WATCH_PING = -1;
     private static final long WINDOW_PING = -2;
+    private static final long PROBE_PING = -3;
 
     private final Connection connection;
     private final Http2Input input;
@@ -52,6 +53,8 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     private long backlogPing;
     private long backlogPingAt;
+    private int probesOut;
+    private boolean spokeSinceProbe;
 
     Http2Session(Connection connection) {
         this.connection = connection;
@@ -85,6 +88,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
 
     @Override
     public void onInput(int bytes) {
+        spokeSinceProbe = true;
         OptionalLong cutAt = link.onInput(connection.now());
         if (cutAt.isPresent()) {
             connection.age().pinAtCut(cutAt.getAsLong());
@@ -275,11 +279,28 @@ final class Http2Session extends ChannelInboundHandlerAdapter implements Session
             Frames.ping(output().frames(), true, data);
         } else if (data == CLOSE_PING && closeAnnounced) {
             closeWhenAnswered();
+        } else if (data == PROBE_PING) {
+            probesOut--;
         } else if (data == WINDOW_PING) {
             heldBack.replied(connection.now());
         } else if (data == backlogPing && connection.age().pinned()) {
             connection.age().unpin(backlogPingAt);
         }
+    }
+
+    void probe() {
+        probesOut++;
+        spokeSinceProbe = false;
+        ping(PROBE_PING);
+        connection.flush();
+    }
+
+    /**
+     * Many clients do not read an idle connection, so there TCP's acknowledgement must do. One that is sending must reply,
+     * which shows that no requests are stuck on its side of a slow link.
+     */
+    boolean answeredProbe() {
+        return spokeSinceProbe ? probesOut <= 0 : connection.delivery() == LinkWatch.Delivery.ACKNOWLEDGED;
     }
 
     /** It speaks of the streams that we opened, and we open none. */

@@ -105,6 +105,11 @@ public final class Inbound {
         bodyLength = length;
     }
 
+    /** That a proxy can be reached says nothing of its callers. */
+    boolean proxied() {
+        return header(Header.FORWARDED_FOR) != null || header(Header.FORWARDED) != null;
+    }
+
     void spoil(Defect cause) {
         if (defect == null) {
             defect = cause;

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,11 +88,12 @@ final class IoLoops {
         return spread ? all.get(1 + Math.floorMod(placed.getAndIncrement(), threads.helpers())) : home;
     }
 
+    List<IoLoop> all() {
+        return Stream.concat(Stream.ofNullable(handshakes), all.stream()).toList();
+    }
+
     void onEach(Consumer<IoLoop> task) {
-        if (handshakes != null) {
-            handshakes.run(task);
-        }
-        all.forEach(loop -> loop.run(task));
+        all().forEach(loop -> loop.run(task));
     }
 
     private IoLoop start(Loop node, int number, int sharers) {

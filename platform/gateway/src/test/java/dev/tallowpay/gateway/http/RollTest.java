@@ -1,0 +1,117 @@
+package dev.tallowpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Edge;
+import dev.tallowpay.gateway.admission.Verdict;
+import dev.tallowpay.gateway.kit.Call;
+import dev.tallowpay.gateway.kit.Protocol;
+import dev.tallowpay.gateway.kit.TestGateway;
+import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.overload.admission.RollCall;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(30)
+class RollTest {
+    private volatile RollCall roll = RollCall.NONE;
+
+    private final TestGateway gateway = new TestGateway(new Edge() {
+        @Override
+        public void submit(Attempt attempt, Consumer<Verdict> done) {
+            done.accept(TestGateway.receipt(attempt));
+        }
+
+        @Override
+        public void callRollWith(RollCall given) {
+            roll = given;
+        }
+    });
+
+    @AfterEach
+    void stop() {
+        gateway.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCallerWhoRestsAnswersWithoutReadingAndMayThenLeave(Protocol protocol) throws IOException {
+        long fellAt = now();
+        try (Wire wire = protocol.over(gateway.socket())) {
+            wire.call(Call.checkout("k"));
+
+            assertThat(call(fellAt).join()).isTrue();
+            hangUp(wire);
+        }
+        assertThat(call(fellAt).join()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneWhoseConnectionHasClosedMayBeCutOff(Protocol protocol) throws IOException {
+        long fellAt = now();
+        try (Wire wire = protocol.over(gateway.socket())) {
+            wire.call(Call.checkout("k"));
+            hangUp(wire);
+        }
+        assertThat(call(fellAt).join()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HTTP_1,x-forwarded-for", "HTTP_1,forwarded", "HTTP_2,x-forwarded-for", "HTTP_2,forwarded"})
+    void aProxyCannotAnswerForItsCallers(Protocol protocol, String header) throws IOException {
+        long fellAt = now();
+        try (Wire wire = protocol.over(gateway.socket())) {
+            wire.call(Call.checkout("k").set(header, "192.0.2.1"));
+
+            assertThat(call(fellAt).join()).isFalse();
+        }
+    }
+
+    /** So it is when the reply waits behind requests that a slow link holds back. */
+    @Test
+    void requestsWithoutAReplyAreNoAnswer() throws IOException {
+        long fellAt = now();
+        try (Wire wire = Protocol.HTTP_2.over(gateway.socket())) {
+            wire.call(Call.checkout("k"));
+            var answer = new CompletableFuture<Boolean>();
+            var probed = new CompletableFuture<Void>();
+            var sent = new CompletableFuture<Void>();
+            gateway.loop().execute(() -> {
+                roll.call(fellAt, answer::complete);
+                gateway.loop().execute(() -> {
+                    probed.complete(null);
+                    sent.join();
+                });
+            });
+            probed.join();
+            wire.send(Call.checkout("held back"));
+            sent.complete(null);
+
+            assertThat(answer.join()).isFalse();
+        }
+    }
+
+    private static void hangUp(Wire wire) throws IOException {
+        wire.socket.shutdownOutput();
+        wire.awaitClose();
+    }
+
+    private long now() {
+        return gateway.onLoop(gateway.loop()::nanos);
+    }
+
+    private CompletableFuture<Boolean> call(long fellAt) {
+        var answer = new CompletableFuture<Boolean>();
+        gateway.loop().execute(() -> roll.call(fellAt, answer::complete));
+        return answer;
+    }
+}

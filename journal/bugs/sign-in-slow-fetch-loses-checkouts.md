@@ -13,6 +13,6 @@ With the provider down for 4 s, eight of ten runs then lost none. The other two 
 **A second fix.** The next fetch came after 5 s, so 600 requests met room for 512. The other 88 got 503 with no booked retry. In the runs that were counted they paid at their second attempt, but a higher rate or short deadlines would send more that way.
 The 512 came from taking each request for the largest, 40 KiB. They are now counted by their real size, about 3 KiB, against a sixteenth of the heap. Once the keys have come they take turns with newcomers, who would otherwise wait for all of them.
 
-**Limit.** A request whose deadline does not cover the wait gets no ticket. Booking for a caller who is not known yet would let strangers take every slot.
+A request whose deadline does not cover the wait [now gets a ticket](sign-in-refusal-has-no-ticket.md).
 
-**Tests.** `SignInTest.theEdgeSeesHowLongARequestWaitedForKeys`, and `CheckerTest.thousandsOutwaitAKey`. `SignInTest` has the limit as an expected failure.
+**Tests.** `SignInTest.theEdgeSeesHowLongARequestWaitedForKeys`, and `CheckerTest.thousandsOutwaitAKey`.

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -86,6 +87,22 @@ public final class AdmissionController {
         long now = clock.nanos();
         AttemptKind kind = arrived(arrival, now);
         return new Refusal(kind, schedulers.get(arrival.kind()).turnAway(arrival, kind, reason, now));
+    }
+
+    /** Hears of an attempt that was refused because its caller could not be authenticated just now. Its retry may look new. */
+    public void missed() {
+        fleet.dip.doubt();
+    }
+
+    /**
+     * Gives such an attempt a ticket, for whoever it claims to be. That takes no slot of those who are known, and nothing is
+     * remembered.
+     *
+     * @param notBeforeNanos how long it will take until the caller can be authenticated
+     * @return empty if there is no room within its patience
+     */
+    public Optional<Hint> defer(Arrival claimed, long notBeforeNanos) {
+        return bookings.defer(claimed, notBeforeNanos, schedulers.get(claimed.kind()).traffic);
     }
 
     /** Counts a marked attempt that was refused unread. It did come, so it is not missing. */

@@ -12,7 +12,10 @@ public enum AttemptKind {
     BOOKED(1),
     /** A retry without a slot, whose caller asked for room and was given it. */
     INVITED(1),
-    /** One that comes when told and is marked, but lacks its ticket or patience. Its caller may round to seconds, and so come in a bunch. */
+    /**
+     * One that comes when told and is marked, but lacks its ticket or patience. Its caller may round to seconds, and so come in a
+     * bunch. One that was only {@linkplain AdmissionController#defer deferred} ranks the same.
+     */
     ROUNDED(1),
     /** Any other retry. */
     UNBOOKED(0.05),

@@ -59,7 +59,10 @@ final class Bookings {
         long slot = known ? refused.slot(intention).orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
         boolean redeemed = ticket != null && tickets.redeem(ticket, intention);
         if (!redeemed && !(TicketOffice.isDue(slot) && slot >= -GRACE_NANOS)) {
-            return AttemptKind.UNBOOKED;
+            // Whoever was deferred must leave room for those who hold real slots.
+            return ticket != null && tickets.redeem(ticket, deferred(intention))
+                    ? AttemptKind.ROUNDED
+                    : AttemptKind.UNBOOKED;
         }
         refused.vacate(intention);
         boolean mayRound = arrival.number() > 0 && !(redeemed && arrival.patienceNanos() > 0);
@@ -111,8 +114,7 @@ final class Bookings {
     private Hint book(
             Arrival arrival, AttemptKind kind, Reason reason, Population population, SpareAccount spare, long now) {
         long intention = arrival.intention();
-        long patience = (arrival.patienceNanos() > 0 ? arrival.patienceNanos() : Population.PATIENCE_NANOS)
-                - (now - arrival.arrivedAt());
+        long patience = patienceLeft(arrival, now);
         // One slot for each request in the whole fleet: a caller who comes back early cannot take more.
         long held = identifiable(arrival) ? refused.slot(intention).orElse(0) : 0;
         if (held > 0) {
@@ -131,6 +133,32 @@ final class Bookings {
         // There is no room before the last slot, and as many again may be waiting for that.
         long ahead = arrival.endsDoubt() || repeat ? 0 : population.slots.aheadNanos(now);
         return withoutSlot(arrival, ahead);
+    }
+
+    private static long patienceLeft(Arrival arrival, long now) {
+        return (arrival.patienceNanos() > 0 ? arrival.patienceNanos() : Population.PATIENCE_NANOS)
+                - (now - arrival.arrivedAt());
+    }
+
+    /** See {@link AdmissionController#defer}. An unmarked caller needs no ticket, since it will come as new. */
+    Optional<Hint> defer(Arrival claimed, long notBeforeNanos, TrafficClass traffic) {
+        if (claimed.number() == 0) {
+            return Optional.empty();
+        }
+        long then = traffic.clock().nanos() + notBeforeNanos;
+        Population marked = traffic.marked();
+        OptionalLong slot = marked.deferrals.take(
+                traffic.spare().slotsPerSecond(marked, then), patienceLeft(claimed, then) - LAST_ATTEMPT_NANOS, then);
+        if (slot.isEmpty()) {
+            return Optional.empty();
+        }
+        long wait = notBeforeNanos + slot.getAsLong();
+        return Optional.of(new Hint(wait, tickets.issue(deferred(claimed.intention()), wait)));
+    }
+
+    /** What the ticket of a deferral is signed for. */
+    private static long deferred(long intention) {
+        return intention + 1;
     }
 
     /** A caller who has timed out has chosen a time of its own. */

@@ -49,6 +49,11 @@ final class Dip {
         }
     }
 
+    /** Requests are being lost in a way that no roll call shows. */
+    void doubt() {
+        doubted = true;
+    }
+
     boolean proven() {
         return answered && !doubted;
     }

@@ -37,6 +37,10 @@ final class Population {
 
     final int index;
     final Slots slots;
+
+    /** For callers who could not be authenticated yet. Any stranger can take these. */
+    final Slots deferrals;
+
     final MissingRequests missing;
     private final Fleet fleet;
     private final Baseline baseline = new Baseline();
@@ -62,6 +66,7 @@ final class Population {
         this.returningUntil = now;
         this.suspectUntil = now;
         this.slots = new Slots(!marked, fleet, now);
+        this.deferrals = new Slots(!marked, fleet, now);
     }
 
     void count(Stat stat, int amount) {

@@ -163,6 +163,9 @@ final class Server {
         /** It returns so long after a refusal; if 0, when told, provided that it got a ticket; if negative, never. */
         int returnsMillis;
 
+        /** Until then it cannot be authenticated. */
+        int knownFromMillis;
+
         int attempts;
         int beganAt = -1;
         int servedAt = -1;
@@ -196,22 +199,29 @@ final class Server {
             attempts++;
             long arrivedAt = nanos() - unreadMillis * MILLI;
             unreadMillis = 0;
-            controller.submit(new Call(
-                    this,
-                    new Head(
-                            key,
-                            owner,
-                            kind,
-                            shard,
-                            keyed && !close,
-                            close,
-                            marked ? attempts : 0,
-                            marked ? (beganAt + 30_000 - now) * MILLI : 0,
-                            marked && hint != null ? hint.ticket() : null,
-                            arrivedAt,
-                            new Deadline(arrivedAt + deadlineMillis * MILLI),
-                            () -> looks++),
-                    now));
+            var head = new Head(
+                    key,
+                    owner,
+                    kind,
+                    shard,
+                    keyed && !close,
+                    close,
+                    marked ? attempts : 0,
+                    marked ? (beganAt + 30_000 - now) * MILLI : 0,
+                    marked && hint != null ? hint.ticket() : null,
+                    arrivedAt,
+                    new Deadline(arrivedAt + deadlineMillis * MILLI),
+                    () -> looks++);
+            if (now < knownFromMillis) {
+                long wait = (knownFromMillis - now) * MILLI;
+                controller.missed();
+                hint = controller
+                        .defer(head, wait)
+                        .orElseGet(() -> new Hint(wait + random.nextInt(1000, 2000) * MILLI, null));
+                at(now + (int) (hint.retryAfterNanos() / MILLI) + 1, this::send);
+            } else {
+                controller.submit(new Call(this, head, now));
+            }
         }
     }
 

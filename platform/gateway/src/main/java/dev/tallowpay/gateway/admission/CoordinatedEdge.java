@@ -2,6 +2,7 @@ package dev.tallowpay.gateway.admission;
 
 import dev.tallowpay.gateway.admission.Broadcast.Topic;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.InputQueue;
 import dev.tallowpay.overload.RefusedKeys;
 import dev.tallowpay.overload.StaleWorkFilter;
@@ -19,6 +20,7 @@ import dev.tallowpay.rpc.Tier;
 import dev.tallowpay.rpc.WorkObserver;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -197,6 +199,12 @@ public final class CoordinatedEdge implements Edge {
         if (cause != Cause.UNFAIR && loop.previousPoll() - arrivedAt <= BACKLOG_NANOS) {
             way.pricing().dismissed(flow);
         }
+    }
+
+    @Override
+    public Optional<Hint> unchecked(@Nullable Head claimed, long waitNanos) {
+        controller.missed();
+        return claimed == null ? Optional.empty() : controller.defer(claimed, waitNanos);
     }
 
     @Override

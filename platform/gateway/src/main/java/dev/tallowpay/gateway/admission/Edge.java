@@ -1,10 +1,13 @@
 package dev.tallowpay.gateway.admission;
 
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.overload.admission.RollCall;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an attempt goes on to the pricing tier, and when a caller without an answer may return. */
 @FunctionalInterface
@@ -38,6 +41,15 @@ public interface Edge {
 
     /** Counts an attempt that was refused unread: as {@code EXPIRED} if it was late, and as {@code UNFAIR} if it came in a crowd. */
     default void dismissed(Flow flow, long arrivedAt, Cause cause) {}
+
+    /**
+     * Hears of an attempt that is refused because its token cannot be checked for so long, and may give it a ticket.
+     *
+     * @param claimed as if the token were good; null if it was not read
+     */
+    default Optional<Hint> unchecked(@Nullable Head claimed, long waitNanos) {
+        return Optional.empty();
+    }
 
     /** Hears of a marked request that waited through a pause, and was ended without an answer. */
     default void abandoned(Flow flow, long arrivedAt) {}

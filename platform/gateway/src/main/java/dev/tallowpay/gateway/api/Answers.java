@@ -8,6 +8,7 @@ import dev.tallowpay.gateway.auth.TokenVerifier.Undecided;
 import dev.tallowpay.gateway.http.Header;
 import dev.tallowpay.gateway.http.Outbound;
 import dev.tallowpay.gateway.json.JsonWriter;
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Decline;
@@ -15,6 +16,7 @@ import io.netty.util.AsciiString;
 import java.lang.System.Logger.Level;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -77,12 +79,14 @@ final class Answers {
     }
 
     /** For an attempt whose token could not be checked. */
-    Outbound to(Undecided token, boolean write, RandomGenerator random) {
+    Outbound to(Undecided token, Optional<Hint> booked, boolean write, RandomGenerator random) {
         String detail = token.reason() + "; this attempt did nothing, so send it again after Retry-After";
+        Hint hint = booked.orElseGet(
+                () -> new Hint(token.waitNanos() + random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS), null));
         return hinted(
                 problem(problemOf(token.cause()), detail, _ -> {}).with(Header.OUTCOME, write ? REFUSED : null),
-                token.waitNanos() + random.nextLong(UNREAD_HINT_NANOS, 2 * UNREAD_HINT_NANOS),
-                null);
+                hint.retryAfterNanos(),
+                hint.ticket());
     }
 
     private Outbound answered(Reply.Answer answer, Verdict verdict, String caller, boolean write) {

@@ -3,6 +3,7 @@ package dev.tallowpay.gateway.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.tallowpay.gateway.admission.Attempt;
+import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.gateway.auth.TokenKeys;
 import dev.tallowpay.gateway.auth.TokenVerifier.Check;
@@ -20,6 +21,7 @@ import dev.tallowpay.gateway.oidc.ProviderTokens;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.overload.Deadline;
 import dev.tallowpay.overload.StaleWorkFilter;
+import dev.tallowpay.rpc.CallContext;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.store.api.Placement;
@@ -315,7 +317,23 @@ public final class Api implements RequestHandler {
                 case Expired _ -> throw Problem.EXPIRED_TOKEN.because("the token's exp is in the past");
                 case Invalid invalid -> throw Problem.INVALID_TOKEN.because(invalid.reason());
                 case Undecided undecided ->
-                    exchange.end(answers.to(undecided, target.route().write(), random));
+                    edge.unchecked(
+                            headAsClaimed(undecided.claimed()),
+                            undecided.waitNanos(),
+                            hint -> exchange.end(
+                                    answers.to(undecided, hint, target.route().write(), random)));
+            }
+        }
+
+        /** What else is wrong with a request is told only to a caller who is known. */
+        private @Nullable Head headAsClaimed(@Nullable String subject) {
+            try {
+                return subject == null
+                        ? null
+                        : attempts.open(request, target, new Valid(subject, CallContext.NO_TOKEN_KEY), deadline, number)
+                                .head();
+            } catch (BadRequest _) {
+                return null;
             }
         }
     }

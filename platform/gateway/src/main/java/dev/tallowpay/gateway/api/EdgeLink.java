@@ -7,9 +7,11 @@ import dev.tallowpay.gateway.admission.Head;
 import dev.tallowpay.gateway.admission.Triage;
 import dev.tallowpay.gateway.admission.Verdict;
 import dev.tallowpay.overload.Deadline;
+import dev.tallowpay.overload.Hint;
 import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Flow;
 import dev.tallowpay.rpc.Loop;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -147,6 +149,13 @@ public final class EdgeLink {
 
     void dismissed(Flow flow, long arrivedAt, Cause cause) {
         there.execute(new Dismissed(edge, flow, arrivedAt, cause));
+    }
+
+    void unchecked(@Nullable Head claimed, long waitNanos, Consumer<Optional<Hint>> answer) {
+        there.execute(() -> {
+            Optional<Hint> hint = edge.unchecked(claimed, waitNanos);
+            back.execute(() -> answer.accept(hint));
+        });
     }
 
     void promiseRoom(long source, Consumer<Boolean> answer) {

@@ -36,8 +36,16 @@ public final class TokenVerifier {
     /** The token is no good, for this reason. */
     public record Invalid(String reason) implements Check {}
 
-    /** The token may be good, but cannot be checked now, nor for at least that long. Only a provider's ends so. */
-    public record Undecided(Cause cause, String reason, long waitNanos) implements Check {}
+    /**
+     * The token may be good, but cannot be checked now, nor for at least that long. Only a provider's ends so.
+     *
+     * @param claimed the subject that it names, which nothing proves; null if it was not read
+     */
+    public record Undecided(
+            Cause cause,
+            String reason,
+            long waitNanos,
+            @Nullable String claimed) implements Check {}
 
     private static final Names HEADER = new Names("alg", "crit");
     private static final Names CLAIMS = new Names("sub", "exp", "nbf", "aud");

@@ -55,7 +55,8 @@ final class Checker {
 
     private static final long SWEEP_NANOS = Duration.ofMillis(10).toNanos();
     private static final long IDLE_NANOS = Duration.ofHours(1).toNanos();
-    private static final Check BUSY = new Undecided(Cause.OVERLOADED, "too many new tokens wait to be checked", 0);
+    private static final Check BUSY =
+            new Undecided(Cause.OVERLOADED, "too many new tokens wait to be checked", 0, null);
     private static final Check NOT_SIGNED = new Invalid("the token was not signed with a current key of its issuer");
 
     private final List<Issuer> issuers;
@@ -201,10 +202,10 @@ final class Checker {
         boolean keyIsKnown = token.namesKey() && !candidates.isEmpty();
         return keyIsKnown || fetch.succeededAfter(job.queuedAt())
                 ? NOT_SIGNED
-                : awaitKeys(new Parked(job, keys, fetch));
+                : awaitKeys(new Parked(job, keys, fetch), token.subject());
     }
 
-    private @Nullable Check awaitKeys(Parked waiter) {
+    private @Nullable Check awaitKeys(Parked waiter, String subject) {
         long wait = waiter.keys().requestFetch();
         long fetchAt = clock.nanos() + wait;
         Deadline deadline = waiter.job().deadline();
@@ -217,7 +218,7 @@ final class Checker {
             String reason = waiter.seen().failed()
                     ? "the keys of the token's issuer cannot be fetched"
                     : "the token's key is not known yet";
-            return new Undecided(Cause.UNAVAILABLE, reason, wait);
+            return new Undecided(Cause.UNAVAILABLE, reason, wait, subject);
         }
         parked.offer(turnOf(waiter.job()), waiter).forEach(dropped -> finish(dropped.job(), BUSY));
         return null;

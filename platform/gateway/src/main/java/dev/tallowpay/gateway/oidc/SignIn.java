@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
 
 /** What a gateway's loops share to accept providers' tokens: the cache, the thread that verifies, and one for each key set. */
 public final class SignIn implements AutoCloseable {
-    static final Check TOO_LATE = new Undecided(Cause.EXPIRED, "the deadline passed while the token was checked", 0);
+    static final Check TOO_LATE =
+            new Undecided(Cause.EXPIRED, "the deadline passed while the token was checked", 0, null);
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 

@@ -73,9 +73,17 @@ public final class TestGateway implements AutoCloseable {
 
     /** {@code signIn} is given the clock of the gateway's deadlines. */
     public TestGateway(Edge edge, Function<Clock, @Nullable SignIn> signIn, List<String> corsOrigins) {
+        this(_ -> edge, ANY_PORT, signIn, corsOrigins);
+    }
+
+    private TestGateway(
+            Function<Node, Edge> edge,
+            InetSocketAddress pricing,
+            Function<Clock, @Nullable SignIn> signIn,
+            List<String> corsOrigins) {
         this(
-                _ -> edge,
-                ANY_PORT,
+                edge,
+                pricing,
                 clock -> new GatewaySettings(
                         ANY_PORT,
                         TokenKeys.of(Call.TOKEN_KEY),
@@ -99,12 +107,15 @@ public final class TestGateway implements AutoCloseable {
 
     /** With the product's own edge. */
     public static TestGateway inFrontOf(RpcNode pricing) {
+        return inFrontOf(pricing, _ -> null);
+    }
+
+    public static TestGateway inFrontOf(RpcNode pricing, Function<Clock, @Nullable SignIn> signIn) {
         return new TestGateway(
                 node -> new CoordinatedEdge(node, EdgeSettings.fresh(Call.TOKEN_KEY)),
                 pricing.address(),
-                HttpLimits.DEFAULT,
-                IoThreads.NONE,
-                null);
+                signIn,
+                List.of());
     }
 
     public static RpcNode pricing(Service handler) {

@@ -28,6 +28,7 @@ import dev.tallowpay.gateway.kit.Http2Wire;
 import dev.tallowpay.gateway.kit.Protocol;
 import dev.tallowpay.gateway.kit.TestGateway;
 import dev.tallowpay.gateway.kit.Wire;
+import dev.tallowpay.overload.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -339,19 +340,24 @@ class SignInTest {
         }
     }
 
-    /** Expected to fail: see journal/bugs/sign-in-slow-fetch-loses-checkouts.md. It passes for as long as the bug shows. */
     @Test
-    void aRequestThatCannotOutwaitItsKeyStillGetsNoTicket() throws Exception {
+    void aRequestThatCannotOutwaitItsKeyGetsATicket() throws Exception {
         provider.status = 500;
-        start();
+        try (var pricing = TestGateway.pricing((_, _) -> {})) {
+            gateway = TestGateway.inFrontOf(pricing, clock -> signIn(clock, provider.as(Role.SHOPPER)));
 
-        try (Wire wire = wire(Protocol.HTTP_2)) {
-            Answer answer = wire.call(checkout(provider.token(EC, "ann"))
-                    .set("deadline-ms", "2000")
-                    .set("attempt", "1"));
+            try (Wire wire = wire(Protocol.HTTP_2)) {
+                Answer answer;
+                // On a slow machine, the first may expire before the fetch has failed.
+                do {
+                    answer = wire.call(checkout(provider.token(EC, "ann"))
+                            .set("deadline-ms", "2000")
+                            .set("attempt", "1"));
+                } while ("expired".equals(answer.code()));
 
-            assertRefused(answer, "unavailable", "expired");
-            assertThat(answer.headers()).as("this known issue seems cured").doesNotContainKey("retry-ticket");
+                assertRefused(answer, "unavailable");
+                assertThat(answer.headers()).containsKey("retry-ticket");
+            }
         }
     }
 
@@ -425,16 +431,18 @@ class SignInTest {
                     submitted.add(attempt.request().getCaller());
                     done.accept(TestGateway.receipt(attempt));
                 },
-                clock -> {
-                    signIn = new SignIn(
-                            List.of(issuers),
-                            0,
-                            dir,
-                            () -> clock.nanos() + skippedNanos.get(),
-                            () -> Instant.now().plusSeconds(skippedWallSeconds.get()));
-                    return signIn;
-                },
+                clock -> signIn(clock, issuers),
                 List.of());
+    }
+
+    private SignIn signIn(Clock clock, Issuer... issuers) {
+        signIn = new SignIn(
+                List.of(issuers),
+                0,
+                dir,
+                () -> clock.nanos() + skippedNanos.get(),
+                () -> Instant.now().plusSeconds(skippedWallSeconds.get()));
+        return signIn;
     }
 
     private String with(Consumer<Map<String, Object>> change) throws JOSEException {

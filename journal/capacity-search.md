@@ -72,4 +72,4 @@ but p99 rose from 20 ms to 200 between 25,000 and 31,000. That is a pacer's shap
 The end of the price import is also a fall of two thirds. Its flow is then under the ceiling, and so does not learn its new rate, and the silence lasts up to 90 s. Meanwhile any dip puts payments under the ceiling too.
 `EndedImportTest` shows that in simulation. We did not read the gateways' metrics in the real runs, so there it is an inference.
 
-**These change the measure, and not the product.** Real traffic that dips deeply and then surges is still paced, which is a known issue. Each build is searched by its own harness, so 5835c905 has the trickle, and a chance to catch up between trials that this build lacks.
+**These change the measure, and not the product.** The product [was mended later](bugs/dip-starts-ceiling.md). Each build is searched by its own harness, so 5835c905 has the trickle, and a chance to catch up between trials that this build lacks.

@@ -17,5 +17,11 @@ In 240 simulated restarts after another fault, the same 16 pass the bound before
 **Cost.** One more byte in the gateways' reports, which 0.4.0 ignores. Unmarked requests are held after a restart as before, and so is everything for 20 s after a crash: a peer cannot tell that from a cut.
 A marking client whose connection was kept waiting by a cut that healed just as the new process opened is not held, unless it asks for room as ours does.
 
-**Still open on a busy machine.** With a load average near 90 on 32 cores, four runs lost 19 to 144 of over 40,000 checkouts, all with 429 `retry_budget`. Those had the changes of [nginx's last round](clients-nginx-redraws-distant-stopped-gateway.md) and [the client's scouts](clients-stay-with-cut-off-gateway.md).
-Two runs without them lost none, but the slower one had the same burst of 429s, just before its load ended. A guess, not traced: a pause around the restart counts as a real silence, so the hold stays whole. No fix was tried.
+**On a busy machine.** With a load average near 90 on 32 cores, four runs lost 19 to 144 of over 40,000 checkouts, all with 429 `retry_budget`. Those had the changes of [nginx's last round](clients-nginx-redraws-distant-stopped-gateway.md) and [the client's scouts](clients-stay-with-cut-off-gateway.md).
+Two runs without them lost none, but the slower one had the same burst of 429s, just before its load ended. A guess, not traced: a pause around the restart counts as a real silence, so the hold stays whole.
+
+**One cause, traced.** A hiccup of 0.2 s leaves a ceiling for 13 s, which costs steady traffic nothing. But gateways divide it by their demand of the last half second, and a balancer moves half of the traffic at once.
+Under the ceiling, demand now jumps to a tick's count if that is three standard deviations off and the fleet's is not far off. `HandoverTest.norDoesOneUnderTheCeilingThatAHiccupHasLeft` had 27 to 70 refusals, and has none. With four deviations it had up to 4.
+With `--hiccups`, the script lost 76 of 43,314 on 1120b0c4, and now 0 of 33,523, in one run each on busy cores. Without, it lost none in two runs before the fix.
+
+**Still open.** A restart within a second of such a hiccup still refuses a few, and so does one just after a bunch has filled the line. `HandoverTest.aStopStillRefusesThoseWhoWaitForTheCeiling` is expected to fail.

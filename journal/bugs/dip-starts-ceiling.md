@@ -1,6 +1,6 @@
 # A dip of the traffic held back the surge after it
 
-**Found by** the search for capacity, which [ended at 25,000 a second](../capacity-search.md#the-search-measured-the-ceiling). The search was then changed, and the gateway was not. **Open.**
+**Found by** the search for capacity, which [ended at 25,000 a second](../capacity-search.md#the-search-measured-the-ceiling). The search was then changed, and the gateway was not.
 
 **How it showed.** With no fault, traffic that fell by two thirds and then rose was held to its earlier rate for up to 30 s. The end of a bulk import did the same for up to 90 s.
 
@@ -13,9 +13,9 @@ But a cut of most callers gives the gateways the same requests at the same times
 **So was the second** (4549b207). It excused only callers who send `Attempt`, and only once a quiet connection had acknowledged a ping. The earlier search for capacity then climbed past 128,000 a second.
 But another outside check dropped the packets of three HTTP/2 devices in four. A survivor's ping excused the dip, and TCP's late copies gave pricing 2.0x, against 1.03x before. It is undone too.
 
-| Option | State |
-|---|---|
-| Delete the rule | Many light gateways would miss every short delay of the callers' link. |
-| Probe a sample of the connections that were in use before the fall, and require all to answer | Not tried. It would tell a dip from a cut for direct callers, and needs a verdict across loops and gateways. |
+**Fix.** [A roll call](../roll-call.md) of the callers from before the fall excuses it only if all answer. And a fall that is over 2 s old is a silence only for the flows that fell with it; the others are judged by their own sum.
 
-**Test.** `DipTest` has the bug, and the cuts that both fixes let through.
+**Tests.** `DipTest` and `EndedImportTest` had the expected failures, and keep the cuts that both earlier fixes let through. `RollTest` has the probes. [The script](../../harness/finds/load-dip-holds-back-surge/run) got 2,041 refusals from 1120b0c4, and now gets none. With `--cut` the surge is still held.
+
+**Left.** Callers behind a proxy, or whose connections have closed, cannot answer, so there the bound wins. A dip that ends before the answers count still starts a ceiling: see [rests in a row](rests-add-to-an-earlier-pause.md).
+The search for capacity was not changed back.

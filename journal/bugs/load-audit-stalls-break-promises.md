@@ -23,5 +23,4 @@ With that, one more run of the three stalls still broke all three rows: 1.216, a
 
 **Fixed.** [An overdraft](../overdraft-for-booked-retries.md) replaced the line, and that entry has the causes. `SimulatedDrillTest` and `SpareTest.noShortDeadlineIsRefusedLate` guard it.
 
-**Still open,** and too rare to have broken a row since: a close, a first attempt under the ceiling, or a marked retry without its ticket may wait for over 100 ms. If a stall then finds it, it is refused at its deadline.
-`SpareTest.aCloseThatAStallFindsInItsLineIsStillRefusedLate` is expected to fail.
+The other lines have [a page of their own](closes-in-line-refused-late.md).

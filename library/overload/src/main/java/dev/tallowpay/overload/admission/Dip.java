@@ -12,12 +12,16 @@ final class Dip {
     /** Sooner after a start or a pause, a server's sample may have only the callers whom a cut has left. */
     private static final long SAMPLED_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** All also answer when a cut ends. It takes this long for the whole fleet's traffic to show that. */
+    private static final int CONFIRMING_TICKS = 3;
+
     RollCall roll = RollCall.NONE;
 
     private long fellAt;
     private long calledAt;
     private boolean calling;
     private boolean answered;
+    private int ticksSinceAnswer;
     private boolean doubted;
 
     /**
@@ -32,6 +36,7 @@ final class Dip {
             answered = false;
             doubted = false;
         }
+        ticksSinceAnswer = answered ? ticksSinceAnswer + 1 : 0;
         doubted |= !allServe || fellAt - wokeAt < SAMPLED_NANOS;
         if (fall.on() && !doubted && !calling && now - calledAt >= BETWEEN_CALLS_NANOS) {
             calling = true;
@@ -55,6 +60,6 @@ final class Dip {
     }
 
     boolean proven() {
-        return answered && !doubted;
+        return ticksSinceAnswer >= CONFIRMING_TICKS && !doubted;
     }
 }

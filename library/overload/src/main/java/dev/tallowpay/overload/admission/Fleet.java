@@ -42,7 +42,7 @@ final class Fleet {
     private final Map<Integer, Heard> peers = new HashMap<>();
     private final Fall ofAll = new Fall();
 
-    /** Leaves out the populations that are {@linkplain Population#longCapped long under the ceiling}. */
+    /** Leaves out the populations that are {@linkplain Population#cutOff cut off}. */
     private final Fall ofTheRest = new Fall();
 
     private int servers = 1;
@@ -127,7 +127,7 @@ final class Fleet {
      */
     boolean silent(Population callers) {
         boolean justFell = ofAll.deep() && tickedAt - ofAll.beganAt() < MissingRequests.EXCUSED_NANOS;
-        boolean fallen = callers.longCapped(tickedAt) ? ofAll.deep() : (justFell || ofTheRest.deep()) && !dip.proven();
+        boolean fallen = callers.cutOff(tickedAt) ? ofAll.deep() : (justFell || ofTheRest.deep()) && !dip.proven();
         return silent || (fallen && !byChoice);
     }
 
@@ -258,7 +258,7 @@ final class Fleet {
         }
         byChoice = resting || pausesByChoice();
         judge(ofAll, all, closed);
-        judge(ofTheRest, all.stream().filter(each -> !each.longCapped(now)).toList(), closed);
+        judge(ofTheRest, all.stream().filter(each -> !each.cutOff(now)).toList(), closed);
         dip.tick(now, ofTheRest, wokeAt, !leaving && heard == peers.size());
         demand = previous.total(Stat.DEMAND) + others.total(Stat.DEMAND);
         previous = closed;

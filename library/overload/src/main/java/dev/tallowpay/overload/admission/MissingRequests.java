@@ -15,10 +15,13 @@ final class MissingRequests {
     private static final long HICCUP_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** In standard deviations: a smaller shortfall is chance. */
-    private static final double CHANCE = 3;
+    static final double CHANCE = 3;
 
     /** A silence is noticed late, so the shortfall of the ticks before it counts too, fading by this much with each. */
     private static final double FADING = 0.85;
+
+    /** What earlier silences had left when the traffic was last as usual. */
+    private record Calm(long at, double missing, double unseen, double variance, long silentAt, long silentNanos) {}
 
     private final long lifetimeNanos;
     private final double copies;
@@ -38,7 +41,7 @@ final class MissingRequests {
     /** Never above zero. It keeps a report that is one tick late from passing for a surge. */
     private double surplus;
 
-    private long noneMissingAt;
+    private Calm calm;
     private long silentAt;
     private long silentNanos;
     private long expectedUntil;
@@ -50,7 +53,7 @@ final class MissingRequests {
     MissingRequests(long lifetimeNanos, double copies, long now) {
         this.copies = copies;
         this.lifetimeNanos = lifetimeNanos;
-        this.noneMissingAt = now;
+        this.calm = new Calm(now, 0, 0, 0, now, 0);
         this.silentAt = now;
         this.expectedUntil = now;
     }
@@ -83,11 +86,23 @@ final class MissingRequests {
         expectedUntil = now + 1;
     }
 
-    /** The silence has turned out to be the callers' own rest, if it has only just begun. */
+    /** Whether there is no silence, or one that has only just begun. */
+    boolean excusable(long now) {
+        return now - calm.at < EXCUSED_NANOS;
+    }
+
+    /** Such a silence has turned out to be the callers' own rest. What was missing before it still is. */
     void excuse(long now) {
-        if (now - noneMissingAt < EXCUSED_NANOS) {
+        if (excusable(now)) {
+            Calm before = calm;
             excused = true;
             clear(now);
+            missing = before.missing;
+            unseen = before.unseen;
+            variance = before.variance;
+            silentAt = before.silentAt;
+            silentNanos = before.silentNanos;
+            review(now, true);
         }
     }
 
@@ -98,6 +113,7 @@ final class MissingRequests {
         variance = 0;
         recentMissing = 0;
         expectedUntil = now;
+        calm = new Calm(now, 0, 0, 0, silentAt, 0);
     }
 
     /**
@@ -114,6 +130,7 @@ final class MissingRequests {
             recentMissing += (usual - first - late) * Fleet.ALIVE_NANOS / Fleet.TICK_NANOS;
         }
         excused = false;
+        boolean slowed = recentMissing > 2 * usual + CHANCE * Math.sqrt(recentVariance);
         if (silent) {
             unseen += recentMissing;
             silentAt = now;
@@ -125,14 +142,16 @@ final class MissingRequests {
             surplus = 0;
         } else {
             // A link that has only slowed goes on keeping requests back.
-            missing += missing > 0 && recentMissing > 2 * usual + CHANCE * Math.sqrt(recentVariance)
-                    ? usual - first - late
-                    : 0;
+            missing += missing > 0 && slowed ? usual - first - late : 0;
             surplus = Math.max(-usual, surplus + first - usual - Math.sqrt(usual));
             missing -= (late + Math.max(0, surplus) / copies());
             unseen -= late;
             surplus = Math.min(0, surplus);
         }
+        review(now, !slowed && now - silentAt >= HICCUP_NANOS);
+    }
+
+    private void review(long now, boolean asUsual) {
         // TCP doubles its wait, so copies come for as long again as the silence lasted.
         boolean copiesDue = silentNanos > HICCUP_NANOS && now - silentAt < silentNanos + 2 * Fleet.LEAST_GAP_NANOS;
         toCome = copiesDue ? Math.max(missing, unseen) : missing;
@@ -141,11 +160,13 @@ final class MissingRequests {
             unseen = 0;
             toCome = 0;
             variance = 0;
-            noneMissingAt = now;
             silentNanos = 0;
             wasDown = false;
         } else if (beyondChance(toCome, variance) || partOfMany) {
             expectedUntil = now + 1;
+        }
+        if (asUsual || toCome == 0) {
+            calm = new Calm(now, missing, unseen, variance, silentAt, silentNanos);
         }
     }
 

@@ -30,6 +30,9 @@ final class Population {
 
     private static final double DEMAND_MEMORY_SECONDS = 0.5;
 
+    /** While traffic moves, the fleet's count may be off by this part, since the others' reports are a tick old. */
+    private static final double MOVING = 2.0 / 3;
+
     /** For this server's part of the traffic: how many requests it is measured over, and how many weigh as much as an equal part. */
     private static final double PART_REQUESTS = 20_000;
 
@@ -107,9 +110,9 @@ final class Population {
         return capped;
     }
 
-    /** Whether it has been under the ceiling for too long for that to turn out needless. */
-    boolean longCapped(long now) {
-        return capped && now - uncappedAt > MissingRequests.EXCUSED_NANOS;
+    /** Whether its requests have been going missing for too long for that to turn out a rest. */
+    boolean cutOff(long now) {
+        return capped && !missing.excusable(now);
     }
 
     /** Whether the ceiling will still be on then, unless the missing requests come first. */
@@ -201,7 +204,11 @@ final class Population {
         baseline.tick(seconds, first + late, repeats, counts.get(index, Stat.REFUSED), capped);
 
         double ownFirst = own.get(index, Stat.FIRST);
-        demand += (ownFirst / seconds - demand) * Math.min(1, seconds / DEMAND_MEMORY_SECONDS);
+        // The ceiling is divided by demand, so that must follow a balancer before the line for it overflows.
+        boolean moved = capped
+                && Math.abs(ownFirst - demand * seconds) > MissingRequests.CHANCE * Math.sqrt(demand * seconds + 1)
+                && Math.abs(first - usual) < MOVING * usual;
+        demand += (ownFirst / seconds - demand) * (moved ? 1 : Math.min(1, seconds / DEMAND_MEMORY_SECONDS));
         if (!capped && whole) {
             double kept = Math.max(0, 1 - first / PART_REQUESTS);
             ownRequests = kept * ownRequests + ownFirst;

@@ -264,6 +264,11 @@ final class SpareAccount {
         return ceiling.on();
     }
 
+    /** Whether the ceiling holds enough unmarked first attempts for every slot to take the place of one. */
+    boolean unmarkedMakeRoom() {
+        return unmarked.capped() && unmarked.baseline() >= EARNED * share * marked.baseline();
+    }
+
     private boolean earnsSlowly() {
         return EARNED * share * ownRate < SLOW_EARNINGS;
     }

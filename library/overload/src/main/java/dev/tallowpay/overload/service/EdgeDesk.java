@@ -23,7 +23,7 @@ final class EdgeDesk implements Desk {
     private static final long TICK_NANOS = AdmissionController.TICK.toNanos();
 
     /** Further ticks without a call would change nothing. */
-    private static final long LONGEST_LULL_NANOS = Duration.ofMinutes(2).toNanos();
+    static final long LONGEST_LULL_NANOS = Duration.ofMinutes(2).toNanos();
 
     private final Clock clock;
     private final AdmissionController controller;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallowpay.overload.admission.Server.Caller;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,61 @@ class DipTest {
             allAnswered.accept(millis < failsFrom || millis > 11_000);
         });
         dipAndSurge(marked, 10_000);
+
+        assertThat(server.busiestSecond()).isBetween(2000, 2400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {11_010, 11_050, 11_090})
+    void answersThatComeBecauseACutHasEndedExcuseNothing(int endsAt) {
+        server.controller.callRollWith((fellAt, allAnswered) -> server.at(endsAt, () -> allAnswered.accept(true)));
+        server.traffic(2000, 0, 10_000, caller -> {});
+        server.traffic(500, 10_000, endsAt, caller -> {});
+        server.traffic(2000, endsAt, 14_000, caller -> {});
+        server.traffic(1500, 11_500, 12_400, copy -> {});
+        server.runUntil(14_000);
+
+        assertThat(server.busiestSecond()).isBetween(2000, 2400);
+    }
+
+    /** Expected to fail: see journal/bugs/rests-add-to-an-earlier-pause.md. It passes for as long as the bug shows. */
+    @Test
+    void aDipThatEndsBeforeTheAnswersStillHoldsBackASurge() {
+        allAnswerAfter(1_100);
+        server.traffic(2000, 0, 10_000, caller -> {});
+        List<Caller> surge = server.traffic(4000, 10_800, 14_000, caller -> {});
+        server.runUntil(15_000);
+
+        assertThat(surge.stream().filter(caller -> !caller.servedFirstTime()).count())
+                .as("this known issue seems cured: expect 0")
+                .isBetween(1L, 1_600L);
+    }
+
+    /** The first pause is over before anybody can answer, so its 600 requests may yet come. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void aRestAddsNothingToWhatAnEarlierPauseLeftMissing(int perSecond) {
+        allAnswerAfter(1_100);
+        Consumer<Caller> once = caller -> {
+            caller.marked = false;
+            caller.returnsMillis = -1;
+        };
+        server.traffic(2000, 0, 8_000, once);
+        server.traffic(2000, 8_300, 10_000, once);
+        server.traffic(perSecond, 10_000, 14_000, once);
+        server.traffic(3500, 14_000, 18_000, once);
+        server.runUntil(19_000);
+
+        assertThat(server.served(14_000, 19_000)).isGreaterThanOrEqualTo(14_000 - 600);
+    }
+
+    @Test
+    void norDoesItTakeAnyOfThatAway() {
+        server.controller.callRollWith((fellAt, allAnswered) -> allAnswered.accept(fellAt > 14_000 * Server.MILLI));
+        server.traffic(2000, 0, 10_000, caller -> caller.marked = false);
+        server.traffic(2000, 14_000, 16_000, caller -> caller.marked = false);
+        server.traffic(4000, 19_000, 23_000, caller -> caller.marked = false);
+        server.runUntil(23_000);
 
         assertThat(server.busiestSecond()).isBetween(2000, 2400);
     }

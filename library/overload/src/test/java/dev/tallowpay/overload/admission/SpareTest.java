@@ -94,9 +94,8 @@ class SpareTest {
         assertThat(callers).allMatch(caller -> caller.slowestRefusalMillis <= 50);
     }
 
-    /** Expected to fail: see journal/bugs/load-audit-stalls-break-promises.md. It passes for as long as the bug shows. */
     @Test
-    void aCloseThatAStallFindsInItsLineIsStillRefusedLate() {
+    void aStallFindsNoCloseThatItWouldRefuseLate() {
         server.traffic(2000, 0, 15_000, caller -> {});
         List<Caller> closes = server.traffic(1000, 9_000, 10_000, caller -> {
             caller.attempts = 1;
@@ -106,7 +105,21 @@ class SpareTest {
         server.stall(10_000, 14_000);
         server.runUntil(15_000);
 
-        assertThat(closes).as("this known issue seems cured").anyMatch(close -> close.slowestRefusalMillis > 100);
+        assertThat(closes).allMatch(close -> close.slowestRefusalMillis <= 100);
+        assertThat(closes.stream().filter(Caller::served).count())
+                .as("as many as a long line serves")
+                .isGreaterThanOrEqualTo(315);
+    }
+
+    /** Expected to fail: see journal/bugs/closes-in-line-refused-late.md. It passes for as long as the bug shows. */
+    @Test
+    void aRequestThatAStallFindsUnderTheCeilingIsStillRefusedLate() {
+        server.traffic(2000, 0, 10_000, caller -> {});
+        List<Caller> held = server.traffic(4000, 12_000, 13_000, caller -> caller.returnsMillis = -1);
+        server.stall(13_000, 17_000);
+        server.runUntil(17_000);
+
+        assertThat(held).as("this known issue seems cured").anyMatch(caller -> caller.slowestRefusalMillis > 100);
     }
 
     @Test

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DoorTest {
     private static final long MILLI = 1_000_000;
@@ -40,18 +42,44 @@ class DoorTest {
     /** Expected to fail: see journal/bugs/library-edge-refuses-after-rest.md. It passes for as long as the bug shows. */
     @Test
     void theEdgeStillRefusesFreshKeysAfterALongRest() {
-        var door = new Door(Position.EDGE, clock);
+        assertThat(refusedOfABurstAfter(40, true, true))
+                .as("this known issue seems cured: expect 0")
+                .isBetween(500, 1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 15, 40, 80, 119, 130})
+    void callersWithoutKeysMayRestForAnyTime(int seconds) {
+        assertThat(refusedOfABurstAfter(seconds, false, true)).isZero();
+    }
+
+    @Test
+    void aPauseOfTheProcessIsNoRest() {
+        assertThat(refusedOfABurstAfter(15, false, false)).isGreaterThan(500);
+    }
+
+    /** 1,000 calls a second stop for a while, and then 1,000 come four times as fast. */
+    private int refusedOfABurstAfter(int seconds, boolean keyed, boolean awake) {
+        var beats = new ArrayDeque<Runnable>();
+        var door = new Door(Position.EDGE, new WakefulClock(clock, beats::add));
+        long beatAt = now;
         int refused = 0;
         for (int i = 0; i < 11_000; i++) {
-            now += i < 10_000 ? MILLI : i == 10_000 ? 40_000 * MILLI : MILLI / 4;
-            if (door.enter(request(Map.of("Idempotency-Key", "k" + i)), 0) instanceof Stay.Admitted admitted) {
+            long next = now + (i < 10_000 ? MILLI : i == 10_000 ? seconds * 1000L * MILLI : MILLI / 4);
+            while (next - beatAt >= WakefulClock.BEAT_NANOS) {
+                beatAt = awake ? beatAt + WakefulClock.BEAT_NANOS : next;
+                now = beatAt;
+                Optional.ofNullable(beats.poll()).ifPresent(Runnable::run);
+            }
+            now = next;
+            if (door.enter(request(keyed ? Map.of("Idempotency-Key", "k" + i) : Map.of()), 0)
+                    instanceof Stay.Admitted admitted) {
                 admitted.answered();
             } else {
                 refused++;
             }
         }
-
-        assertThat(refused).as("this known issue seems cured: expect 0").isBetween(500, 1_000);
+        return refused;
     }
 
     @Test

@@ -58,13 +58,15 @@ final class Probe {
             return;
         }
         long now = connection.now();
-        boolean heard = KeepAlive.acknowledgedAt(socket, now) - askedAt > KERNEL_TICK_NANOS;
-        long patience = KeepAlive.PERIOD_NANOS + ANSWER_NANOS;
+        long acknowledgedAfter = KeepAlive.acknowledgedAt(socket, now) - askedAt;
+        boolean heard = acknowledgedAfter > KERNEL_TICK_NANOS;
+        boolean over = now - askedAt > KeepAlive.PERIOD_NANOS + ANSWER_NANOS;
         if (connection.session() instanceof Http2Session session) {
-            heard = session.answeredProbe();
-            patience = ANSWER_NANOS;
+            // A PING that could not leave this machine is not unacknowledged either.
+            heard = acknowledgedAfter > -KERNEL_TICK_NANOS && session.answeredProbe();
+            over = now - askedAt > ANSWER_NANOS || connection.delivery() == LinkWatch.Delivery.RETRANSMITTING;
         }
-        if (heard || now - askedAt > patience) {
+        if (heard || over) {
             answered.complete(heard);
         } else {
             connection.after(LOOKS, this::look);

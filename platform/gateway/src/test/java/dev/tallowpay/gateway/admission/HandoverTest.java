@@ -24,6 +24,9 @@ class HandoverTest {
     private int stopped = -1;
     private int markedRefusals;
 
+    /** Nothing is sent for 0.3 s from then. */
+    private long hiccupFrom = -SECOND;
+
     @Test
     void restartsInTurnRefuseNoFirstAttempt() {
         send(MARKED, 0, 60);
@@ -33,6 +36,38 @@ class HandoverTest {
         bench.runUntil(60 * SECOND);
 
         assertThat(markedRefusals).isZero();
+    }
+
+    /** The balancer moves half of the traffic at 10 s, and back at 20 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {14_500, 16_000, 19_000, 19_900, 20_100})
+    void norDoesOneUnderTheCeilingThatAHiccupHasLeft(int hiccupMillis) {
+        hiccupFrom = hiccupMillis * SECOND / 1000;
+        send(MARKED, 0, 35);
+        bench.at(10 * SECOND, () -> {
+            stopped = 0;
+            bench.stop(0);
+        });
+        bench.at(14 * SECOND, () -> bench.start(0));
+        bench.at(20 * SECOND, () -> stopped = -1);
+        bench.runUntil(35 * SECOND);
+
+        assertThat(markedRefusals).isZero();
+    }
+
+    /** Expected to fail: see journal/bugs/clients-nginx-rolling-restart-loses.md. It passes for as long as the bug shows. */
+    @Test
+    void aStopStillRefusesThoseWhoWaitForTheCeiling() {
+        hiccupFrom = 9 * SECOND;
+        send(MARKED, 0, 15);
+        restart(0, 10, 17);
+        bench.runUntil(15 * SECOND);
+
+        assertThat(markedRefusals)
+                .as("this known issue seems cured")
+                .isPositive()
+                .as("it has grown")
+                .isLessThan(20);
     }
 
     @Test
@@ -137,6 +172,9 @@ class HandoverTest {
         for (long at = fromS * SECOND;
                 at < toS * SECOND;
                 at += (long) (random.nextExponential() * SECOND / PER_SECOND)) {
+            if (at >= hiccupFrom && at < hiccupFrom + 3 * SECOND / 10) {
+                continue;
+            }
             bench.at(
                     at,
                     () -> bench.checkOut(

@@ -47,7 +47,7 @@ class SimulatedDrillTest {
         var result = new SimulatedDrill(DesignComparison.silence(seed), CatchUp.PACED, seed).run();
 
         assertThat(result.broken()).as("%s", result).isEmpty();
-        assertThat(result.ticketsKept()).isGreaterThan(0.9);
+        assertThat(result.ticketsKept()).isGreaterThan(0.95);
     }
 
     /** A stall finds requests waiting for the ceiling, in the first two. A crash loses the latest slots, or the refused keys. */

@@ -1,0 +1,32 @@
+# A roll call tells a dip from a cut
+
+## Problem
+
+A dip by two thirds and a cut of most callers bring the same requests at the same times. Gateways took both for a cut, and [held back the next surge](bugs/dip-starts-ceiling.md). Only the link can tell them apart.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delete the rule on falls | Not tried. Many light gateways would miss every short delay of the callers' link. |
+| Excuse a fall without a gap | A cut of three callers in four reached 1.8x. |
+| Excuse it once one quiet connection answers | 2.0x |
+| **Probe a sample from before the fall, and require all to answer** | Kept. On real processes, 0 refusals after a dip, where there were 2,041. After the same cut, 2,052 of 5,600 were refused, as the bound demands. |
+
+## The design
+
+- Each loop draws one request from each of its last 32 spans of 100 ms (`Roll`). Requests are drawn, and not connections, so a cut of two thirds of the traffic escapes with a chance of 3^-32.
+- Each gateway judges only its own callers (`Dip`). One that doubts goes on asking for the ceiling, which binds all. So the reports are unchanged, and a gateway of an earlier release simply doubts.
+- One failed call ends the excuse for that fall. So does a gateway that is away, or a token that cannot be checked. A gateway that has just started or woken excuses nothing.
+- A close is no answer, since a dying balancer closes its connections too. A connection that has answered once may close.
+- An HTTP/2 client that is sending must reply to the PING, which shows that no requests are stuck ahead of the reply. For an idle one, TCP's acknowledgement is enough.
+
+## Wrong guesses
+
+- **That answers prove a dip.** All answer at the moment when a short cut ends, a tick before the traffic shows that it is back. The fall must now outlast the answers by three ticks.
+- That a flow under the ceiling cannot be excused. The first real run, on starved cores, still refused 1,855. We take it that a hiccup had left a ceiling, as in [this case](bugs/rests-add-to-an-earlier-pause.md), which was traced.
+
+## Cost
+
+A counter for each request, and up to 32 probes for each loop, four times a second, during a fall.
+One device in the sample that is out of reach spoils the excuse: if 2% are, about half of a loop's roll calls fail (calculated). A balancer that ends TCP and adds no `X-Forwarded-For` answers in its callers' place.

@@ -14,9 +14,10 @@ import java.util.Optional;
  *
  * @param outvoted a digest of its own against which a majority agrees. It must give up its state
  * @param disputed one that another voter contradicts, and that no majority decides
+ * @param upheld those that a majority shares
  * @param confirmedIndex of the latest scan, if every other voter found the same; else 0
  */
-public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, long confirmedIndex) {
+public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, List<Digest> upheld, long confirmedIndex) {
     /**
      * Judges by the digests that two replicas have both taken.
      *
@@ -41,13 +42,15 @@ public record Verdict(Optional<Digest> outvoted, Optional<Digest> disputed, long
         boolean confirmed = !scanned.isEmpty()
                 && others.size() + ownVote == voters.size()
                 && others.stream().allMatch(other -> other.getDigestsList().containsAll(scanned));
+        List<Digest> upheld = own.getDigestsList().stream()
+                .filter(digest -> unitedWith(digest, own, others) + ownVote >= majority)
+                .toList();
         return new Verdict(
                 contradicted.stream()
                         .filter(digest -> unitedAgainst(digest, others) >= majority)
                         .findFirst(),
-                contradicted.stream()
-                        .filter(digest -> unitedWith(digest, own, others) + ownVote < majority)
-                        .findFirst(),
+                contradicted.stream().filter(digest -> !upheld.contains(digest)).findFirst(),
+                upheld,
                 confirmed ? scanned.getFirst().getIndex() : 0);
     }
 

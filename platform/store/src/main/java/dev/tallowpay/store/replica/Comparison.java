@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.tallowpay.overload.Clock;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.rpc.Console;
+import dev.tallowpay.store.digest.Dispute;
 import dev.tallowpay.store.digest.ScanSchedule;
 import dev.tallowpay.store.digest.Verdict;
 import dev.tallowpay.store.digest.wire.StateReport;
 import dev.tallowpay.store.format.FormatGate;
 import dev.tallowpay.store.format.KnownCommands;
-import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,6 @@ import java.util.stream.Stream;
  * scans and raises the format. Use on the loop.
  */
 final class Comparison {
-    private static final System.Logger LOG = System.getLogger(Comparison.class.getName());
-
     /** Half a second. */
     private static final int STEP_TICKS = 10;
 
@@ -38,8 +36,7 @@ final class Comparison {
     private long ticks;
     private volatile long confirmedIndex;
 
-    /** Empty if there is none. */
-    private volatile String dispute = "";
+    private final Dispute dispute = new Dispute();
 
     Comparison(
             Raft raft,
@@ -59,10 +56,7 @@ final class Comparison {
         this.reports = reports;
         schedule = new ScanSchedule(clock.nanos());
         metrics.watchComparison(
-                () -> applier.progress().format(),
-                () -> confirmedIndex,
-                applier::wasOutvoted,
-                () -> !dispute.isEmpty());
+                () -> applier.progress().format(), () -> confirmedIndex, applier::wasOutvoted, this::disputed);
     }
 
     void hear(int from, ByteString report) {
@@ -88,17 +82,11 @@ final class Comparison {
     private void act(Verdict verdict) {
         confirmedIndex = Math.max(confirmedIndex, verdict.confirmedIndex());
         verdict.outvoted().ifPresent(applier::outvote);
-        String now = verdict.disputed()
-                .filter(_ -> verdict.outvoted().isEmpty())
-                .map(Verdict::describe)
-                .orElse("");
-        if (!now.isEmpty() && dispute.isEmpty()) {
-            LOG.log(
-                    Level.ERROR,
-                    "The state differs from a peer''s in its {0}, and no majority says which is right",
-                    now);
-        }
-        dispute = now;
+        dispute.follow(verdict, applier.report().getDigestsCount() == 0);
+    }
+
+    boolean disputed() {
+        return dispute.about().isPresent();
     }
 
     void addTo(Map<String, Object> facts) {
@@ -107,9 +95,7 @@ final class Comparison {
         if (applier.wasOutvoted()) {
             facts.put("outvoted", true);
         }
-        if (!dispute.isEmpty()) {
-            facts.put("disputed", dispute);
-        }
+        dispute.about().ifPresent(digest -> facts.put("disputed", Verdict.describe(digest)));
     }
 
     /** A leader takes {@code compare}, which begins a scan. The status shows when it is done. */

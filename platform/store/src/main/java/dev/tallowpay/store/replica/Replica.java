@@ -13,6 +13,7 @@ import dev.tallowpay.raft.log.FileLog;
 import dev.tallowpay.raft.wire.Lineage;
 import dev.tallowpay.raft.wire.Message;
 import dev.tallowpay.rpc.Call;
+import dev.tallowpay.rpc.Cause;
 import dev.tallowpay.rpc.Console;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.rpc.Node;
@@ -247,7 +248,7 @@ public final class Replica implements Role {
     }
 
     private void listen() {
-        node.serve(probation);
+        node.serve(this::serve);
         node.recollections().onHandedBack(landmark -> turns.handle(() -> callers.hear(landmark)));
         peers.onMessage((from, message) -> turns.handle(() -> {
             if (!callers.heard()) {
@@ -274,6 +275,15 @@ public final class Replica implements Role {
     private void recallCommitted() {
         if (!raft.admitted()) {
             raft.recallCommitted(watermark.position());
+        }
+    }
+
+    /** Operators' commands and the replica's own do not come this way, so a state in dispute can still be backed up. */
+    private void serve(Call call, Consumer<Reply> done) {
+        if (comparison.disputed()) {
+            done.accept(new Reply.Refused(Cause.UNAVAILABLE));
+        } else {
+            probation.call(call, done);
         }
     }
 

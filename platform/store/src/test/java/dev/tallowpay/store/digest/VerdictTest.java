@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,17 @@ class VerdictTest {
             reports.put(0, own.build());
             assertThat(letterOf(Verdict.of(0, reports, List.of(0, 1, 2)))).isEqualTo("-");
         }
+    }
+
+    @Test
+    void aDisputeOutlastsThePeersSilenceAndEndsWithAMajority() {
+        Dispute dispute = new Dispute();
+
+        assertThat(Stream.of("a ? ?", "a b ?", "a ? ?", "a ? a").map(digests -> {
+                    dispute.follow(Verdict.of(0, reports(digests), List.of(0, 1, 2)), false);
+                    return dispute.about().isPresent();
+                }))
+                .containsExactly(false, true, true, false);
     }
 
     private static String letterOf(Verdict verdict) {

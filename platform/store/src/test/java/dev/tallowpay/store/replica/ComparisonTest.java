@@ -7,11 +7,14 @@ import static dev.tallowpay.store.state.Build.gainOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
+import dev.tallowpay.rpc.Cause;
+import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.state.Plants;
 import dev.tallowpay.store.state.SavedState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -82,7 +85,7 @@ class ComparisonTest {
     }
 
     @Test
-    void threeThatAllDifferSaySoAndKeepTheirStates() throws IOException {
+    void threeThatAllDifferKeepTheirStatesAndAnswerNobody() throws IOException {
         writeAndStop();
         Plants.forgetKey(state(0), "shopper:ada", "k0");
         Plants.forgetKey(state(1), "shopper:ada", "k1");
@@ -91,7 +94,10 @@ class ComparisonTest {
         compareUntil(
                 () -> shard.replicas().stream().allMatch(replica -> replica.gauge("tallowpay_store_disputed") == 1));
 
-        assertThat(shard.count()).isEqualTo(2);
+        TestReplica leader = shard.steadyLeader();
+        assertThat(leader.call(addToCart("shopper:ada", "k0", "tea"), Duration.ofMinutes(1))
+                        .join())
+                .isEqualTo(new Reply.Refused(Cause.UNAVAILABLE));
         shard.replicas().forEach(replica -> assertThat(replica.status()).containsEntry("damaged", false));
     }
 

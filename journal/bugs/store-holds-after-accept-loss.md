@@ -4,9 +4,19 @@
 
 **Not reproduced.** The review expected an order that is paid twice to strand held money. The second payment adds to the hold, and a void returns all of it, and all units. `RecountTest` now has that case.
 
-**Still open.** If the merchant's group loses a held order, nothing ever ends the hold. The shopper's money is booked as lost, like any payment whose credit is gone, although an expiry would have returned it.
-By reading, the same follows if the shopper's group loses a hold's end. `RecountTest` has the first as an expected failure.
+**How it showed.** If the merchant's group lost a held order, nothing ever ended the hold. The shopper's money was booked as lost, although an expiry would have returned it.
 
-**Cause.** Only the merchant's group knows of a hold. A fix must match shoppers' held orders with the merchants' on a cut, as the recount matches sales. It could not tell whether the lost history captured the order. It has not been tried.
+**Cause.** Only the merchant's group knows of a hold.
+
+**Fix.** Before it books the loss, `accept-loss` lists on a cut every held payment, merchant's entry and end that a shopper was told of, with those in transit. A payment that has neither goes to its merchant again (`RestoreHold`, in [format 5](../format-5.md)).
+The store takes it only if the merchant lacks the order, so the command can be repeated. It first undoes what a recount took off for that sale, so the two may come in either order.
+
+Refunding the shopper at once lost: a merchant who has shipped could no longer capture. A paid order is [not delivered again](../recounting-stock.md), since its money may have been paid out. Held money cannot be, unless its capture and the payout both fell in the last moment before the loss, and only the payout was delivered.
+
+**Cost.** One more cut, and a reading of all history, since a group cannot tell how old its copy is. That was not timed on a large store. The group serves meanwhile.
+
+**Tests.** `RolledBackShardTest.aHeldOrderThatThePayeesHaveLostCanStillEnd`, on real processes, got 404 for its void before the fix. `RecountTest` has the expiry, the units, a repeat, and the orders that must stay away.
+
+**Left,** by reading: if the shopper's group loses a hold's end, that is a lost credit like a refund's, and is booked as one. The shopper's copy of the order stays `held`.
 
 **A wrong guess.** A limit on what a void returns was written, on the belief that a shopper's account sums its holds. It does not, as the tests showed, and the limit was removed.

@@ -79,6 +79,38 @@ class RolledBackShardTest {
     }
 
     @Test
+    void aHeldOrderThatThePayeesHaveLostCanStillEnd() throws IOException {
+        try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "small")) {
+            Cluster control = cluster.control();
+            cluster.write(MERCHANT, "PUT /v1/products/tea", "price", "{\"price\": 1, \"hold_s\": 86400}");
+            long before = cluster.balance(SHOPPER);
+            control.stop(replicas(control, PAYEES));
+            for (Slot store : replicas(control, PAYEES)) {
+                Folders.copy(control.dataDir(store), dir.resolve("old" + store.name()));
+            }
+            control.up();
+            String order = cluster.write(SHOPPER, "POST /v1/checkouts", "held", CHECKOUT)
+                    .body()
+                    .path("order_id")
+                    .asText();
+            await(() -> cluster.read(MERCHANT, "/v1/account").body().has("held"));
+            await(() -> control.status(control.slots(Tier.LEDGER)).stream()
+                    .allMatch(
+                            ledger -> ledger.facts().path("settlement_backlog").asLong() == 0));
+            restore(control, PAYEES, "old");
+            assertThatThrownBy(control::up).hasMessageContaining("has lost history");
+
+            Shell.tallowpay("accept-loss", "--dir", control.dir(), PAYEES).ok();
+
+            assertThat(cluster.write(MERCHANT, "POST /v1/orders/" + order + "/void", "void", "")
+                            .status())
+                    .isEqualTo(201);
+            await(() -> cluster.balance(SHOPPER) == before);
+            Shell.tallowpay("books", "--dir", control.dir()).ok();
+        }
+    }
+
+    @Test
     void theLedgerBearsWitnessWhenEveryStoreHostGoesBack() throws IOException {
         try (TestCluster cluster = TestCluster.up(dir.resolve("d"), "tiny")) {
             Cluster control = cluster.control();

@@ -141,6 +141,7 @@ public final class AcceptedLoss {
     public long book() throws IOException {
         settledBooks();
         stocktaking.run();
+        new LostHolds(cluster, giveUp, report).restore();
         long bookings = ask(
                         "query",
                         Query.newBuilder()

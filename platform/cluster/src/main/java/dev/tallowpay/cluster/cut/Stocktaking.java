@@ -1,16 +1,12 @@
 package dev.tallowpay.cluster.cut;
 
 import dev.tallowpay.cluster.Cluster;
-import dev.tallowpay.rpc.ConsoleClient;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
-import dev.tallowpay.store.api.cut.Sales;
 import dev.tallowpay.store.api.v4.Recount;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -23,9 +19,6 @@ import java.util.function.Consumer;
 record Stocktaking(Cluster cluster, Consumer<String> report) {
     private static final Duration REST = Duration.ofSeconds(1);
     private static final int VAIN_ROUNDS = 10;
-
-    /** Of the lists of sales. So many take at most 40 MB of heap. */
-    private static final int PASS_BYTES = 8 << 20;
 
     /** The first of the products that one group had in doubt at a time. */
     private record Doubts(long timeMs, int group, Recount products) {}
@@ -75,13 +68,11 @@ record Stocktaking(Cluster cluster, Consumer<String> report) {
     }
 
     private static Optional<Recount> count(Cut cut, Recount products) throws IOException {
-        Map<Integer, Sales> parts = Shards.each(cut.groups(), group -> list(cut, group, hex(products)));
-        if (parts.values().stream().anyMatch(Sales::getInTransit)) {
+        SaleLists lists = SaleLists.of(cut, "count", hex(products));
+        if (lists.anyInTransit()) {
             return Optional.empty();
         }
-        long bytes = parts.values().stream().mapToLong(Sales::getListBytes).sum();
-        long[] unmatched = SaleLines.unmatched(
-                products.getItemsCount(), chunks -> read(cut, parts, chunks), Math.ceilDiv(bytes, PASS_BYTES));
+        long[] unmatched = SaleLines.unmatched(products.getItemsCount(), lists, lists.passes());
         Recount.Builder counted = products.toBuilder();
         for (int i = 0; i < unmatched.length; i++) {
             counted.getItemsBuilder(i).setUnmatched(unmatched[i]);
@@ -89,29 +80,9 @@ record Stocktaking(Cluster cluster, Consumer<String> report) {
         return Optional.of(counted.build());
     }
 
-    private static void read(Cut cut, Map<Integer, Sales> parts, Consumer<ByteBuffer> chunks) throws IOException {
-        for (Map.Entry<Integer, Sales> part : parts.entrySet()) {
-            try (ConsoleClient console = cut.connect(part.getKey())) {
-                for (long offset = 0; offset < part.getValue().getListBytes(); ) {
-                    ByteBuffer chunk = cut.read(console, part.getKey(), SaleLines.FILE, offset);
-                    offset += chunk.remaining();
-                    chunks.accept(chunk);
-                }
-            }
-        }
-    }
-
     private void tell(Recount.Item item) {
         report.accept("Merchant %s has lost the sales of %s units of %s. They are paid for, and are off its stock."
                 .formatted(item.getMerchant(), item.getUnmatched(), item.getSku()));
-    }
-
-    private static Sales list(Cut cut, int group, String products) throws IOException {
-        Sales sales = Sales.getDefaultInstance();
-        while (!sales.getFinished()) {
-            sales = Sales.parseFrom(cut.confront(group, "count", products));
-        }
-        return sales;
     }
 
     private static String hex(Recount products) {

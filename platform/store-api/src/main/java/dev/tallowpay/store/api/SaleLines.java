@@ -1,11 +1,15 @@
 package dev.tallowpay.store.api;
 
+import com.google.protobuf.ByteString;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** The lines of sales that each shard lists for a recount, and their matching. A payment's units are positive, and a credit's negative. */
 public final class SaleLines {
@@ -20,7 +24,17 @@ public final class SaleLines {
         void read(Consumer<ByteBuffer> chunks) throws IOException;
     }
 
-    private record Sale(int product, long reservation) {}
+    /** Beside the lines of held orders: a {@link RestoreHold} for each of their payments, after its length. */
+    public static final String HELD_FILE = "held";
+
+    public record Sale(int product, long reservation) {
+        /** A held order may have neither, so a digest of its names stands for both. */
+        public static Sale ofOrder(String merchant, String shopper, ByteString serial) {
+            String names = merchant + '\0' + shopper + '\0' + HexFormat.of().formatHex(serial.toByteArray());
+            ByteBuffer digest = Names.serial(Names.text(names)).asReadOnlyByteBuffer();
+            return new Sale(digest.getInt(), digest.getLong());
+        }
+    }
 
     private SaleLines() {}
 
@@ -39,6 +53,12 @@ public final class SaleLines {
      */
     public static long[] unmatched(int products, Lists lists, long passes) throws IOException {
         long[] unmatched = new long[products];
+        match(lists, passes, (sale, units) -> unmatched[sale.product()] += units);
+        return unmatched;
+    }
+
+    /** Visits each sale whose lines add up to more than zero, with that sum. */
+    public static void match(Lists lists, long passes, ObjIntConsumer<Sale> unmatched) throws IOException {
         for (long pass = 0; pass < passes; pass++) {
             long share = pass;
             Map<Sale, Integer> open = new HashMap<>();
@@ -51,8 +71,8 @@ public final class SaleLines {
                     }
                 }
             });
-            open.forEach((sale, units) -> unmatched[sale.product()] += Math.max(0, units));
+            open.values().removeIf(units -> units <= 0);
+            open.forEach(unmatched::accept);
         }
-        return unmatched;
     }
 }

@@ -7,15 +7,21 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Decision;
 import dev.tallowpay.store.api.v4.Detach;
 import dev.tallowpay.store.api.v4.Fence;
+import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Reserve;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Tick;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.moves.Holdings;
+import dev.tallowpay.store.recent.Recall;
 import dev.tallowpay.store.requests.Answers;
 import dev.tallowpay.store.requests.FlatCheckout;
+import dev.tallowpay.store.requests.FlatEntry;
+import dev.tallowpay.store.requests.FlatNotice;
 import dev.tallowpay.store.requests.InvalidRequest;
 import dev.tallowpay.store.requests.NotHere;
 import dev.tallowpay.store.requests.Parties;
@@ -157,6 +163,7 @@ public final class Commands {
                 changing();
                 parts.recounts.apply(command.getRecount());
             }
+            case RESTORE_HOLD -> answer.mergeFrom(restoreHold(request));
             case TICK -> tick(command.getTick());
             case MOVE -> {
                 if (command.getMove().hasTake() || command.getMove().hasReopen()) {
@@ -231,6 +238,24 @@ public final class Commands {
         changing();
         step.proposeEpoch(fence.getEpoch());
         parts.writes.fence(shopper, fence, sealed);
+    }
+
+    private Answer restoreHold(Request request) {
+        RestoreHold hold = request.getCommand().getRestoreHold();
+        RequestChecks.check(hold);
+        Party party = Names.merchant(hold.getMerchant());
+        byte[] merchant = holdings.requireOpen(Parties.keyOf(party));
+        SealedOrder sealed = new SealedOrder(recalled(merchant, request).getOrderList());
+        if (parts.links.lostHistory()) {
+            return Answers.rejected(Rejection.Reason.HISTORY_LOST);
+        }
+        if (parts.past.order(party, Recall.orderOf(hold), sealed).sale() == null) {
+            FlatNotice sale = FlatNotice.of(merchant, FlatEntry.of(hold.getSale()));
+            changing();
+            parts.recounts.undoFor(merchant, hold.getSale());
+            parts.notices.take(sale);
+        }
+        return Answers.APPLIED;
     }
 
     private void tick(Tick tick) {

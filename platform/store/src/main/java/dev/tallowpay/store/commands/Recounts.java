@@ -3,6 +3,8 @@ package dev.tallowpay.store.commands;
 import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.Slots;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.ProductRecord;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -69,6 +71,23 @@ public record Recounts(Holdings holdings, Table table, Stock stock, Step step) {
                     merchantOf(item),
                     before.toBuilder().clearDoubt().setWrittenOff(writtenOff).build(),
                     before.getWrittenOff() - writtenOff);
+        }
+    }
+
+    /** For a lost sale that is about to arrive again, and will then take its units itself. */
+    void undoFor(byte[] merchant, Entry sale) {
+        for (OrderLine line : sale.getLinesList()) {
+            ProductRecord record = stock.shelves().get(merchant, line.getSku());
+            long units = Math.min(record.getWrittenOff(), line.getQuantity());
+            if (units > 0 && Shelves.setAfter(record) < sale.getReservation()) {
+                stock.shelves()
+                        .add(
+                                merchant,
+                                record.toBuilder()
+                                        .setWrittenOff(record.getWrittenOff() - units)
+                                        .build(),
+                                units);
+            }
         }
     }
 

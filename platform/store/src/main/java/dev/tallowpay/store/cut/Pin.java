@@ -86,6 +86,12 @@ record Pin(Path folder, PinFiles files, long index, int shard, int foundingShard
         }
     }
 
+    Sales listHeld(List<ByteString> recollections) throws IOException {
+        try (SavedState state = open()) {
+            return HeldOrders.list(state, recollections, files::chunk, folder);
+        }
+    }
+
     private SavedState open() throws IOException {
         StateFiles.verifyPosition(folder, index);
         return SavedState.open(folder, shard, foundingShards);

@@ -80,11 +80,7 @@ public final class SalesCount {
         // A payment is never dated before its reservation.
         state.entriesSince(firstId / StoreLimits.IDS_PER_MILLI - ID_LEAD_MILLIS, recollections, segments, settled::add);
         SalesCount underWay = new SalesCount(products, OutputStream.nullOutputStream());
-        state.partners()
-                .forEach(other -> state.noticesInTransit(
-                        other,
-                        recollections.get(other),
-                        notice -> underWay.add(Names.subject(notice.getTo()), notice.getEntry())));
+        state.entriesInTransit(recollections, underWay::add);
         return Sales.newBuilder()
                 .setFinished(true)
                 .setListBytes(settled.bytes)

@@ -20,6 +20,7 @@ import dev.tallowpay.store.api.v4.Query;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Reopen;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.ShipAgain;
 import dev.tallowpay.store.api.v4.Shipment;
@@ -72,6 +73,7 @@ public final class StoreConsole implements Console {
                 ask(Command.newBuilder().setAcceptLoss(AcceptLoss.newBuilder().setNoneKnown(true)));
             case "fence-all" -> ask(Command.newBuilder().setFenceAll(Long.parseLong(words.get(1))));
             case "recount" -> ask(Command.newBuilder().setRecount(parse(Recount.parser(), words)));
+            case "restore-hold" -> ask(Command.newBuilder().setRestoreHold(parse(RestoreHold.parser(), words)));
             case "seal" -> ask(Command.newBuilder().setSeal(Seal.getDefaultInstance()));
             case "write" -> ask(Command.newBuilder().setWrite(parse(Write.parser(), words)));
             case "query" -> ask(parse(Query.parser(), words).toBuilder());
@@ -102,6 +104,7 @@ public final class StoreConsole implements Console {
                         pin -> pin.count(
                                 Recount.parseFrom(ByteString.fromHex(rest.getFirst())),
                                 fromHex(rest.subList(1, rest.size()))));
+            case "list-held" -> pins.await(cut, pin -> pin.listHeld(fromHex(rest)));
             case "read" -> pins.get(cut).files().read(rest.get(0), Long.parseLong(rest.get(1)));
             case "keep" -> {
                 pins.renew(cut);

@@ -89,6 +89,8 @@ public final class KnownCommands {
     private static final String FORMAT_5 = """
             Write 20
             ChangePrice 1 2
+            Command 16
+            RestoreHold 1 2
             """;
 
     public static final KnownCommands OF_THIS_BUILD = new KnownCommands(Map.of(BASE_FORMAT, FORMAT_4, 5, FORMAT_5));

@@ -1,14 +1,18 @@
 package dev.tallowpay.store.recent;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tallowpay.store.api.Names;
 import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Event;
 import dev.tallowpay.store.api.v4.OrderId;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Recalled;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 import dev.tallowpay.store.history.History;
+import dev.tallowpay.store.history.SealedOrder;
 import dev.tallowpay.store.requests.FlatCheckout;
 import dev.tallowpay.store.requests.Parties;
 import dev.tallowpay.store.requests.RequestChecks;
@@ -32,6 +36,11 @@ public record Recall(History history) {
                     Names.shopper(command.getFence().getShopper()),
                     command.getFence().getKey());
         }
+        if (command.hasRestoreHold()) {
+            RestoreHold hold = command.getRestoreHold();
+            RequestChecks.check(hold);
+            return order(Names.merchant(hold.getMerchant()), orderOf(hold));
+        }
         if (!command.hasWrite()) {
             return Recalled.getDefaultInstance();
         }
@@ -41,9 +50,12 @@ public record Recall(History history) {
         if (order == null || key.getKeyCase() != Recalled.KeyCase.KEY_NOT_SET) {
             return key;
         }
+        return order(write.getOwner(), order);
+    }
+
+    private Recalled order(Party owner, OrderId order) {
         Recalled.Builder recalled = Recalled.newBuilder();
-        for (Event event :
-                history.orders(write.getOwner(), List.of(order)).getFirst().events()) {
+        for (Event event : history.orders(owner, List.of(order)).getFirst().events()) {
             recalled.addOrder(event.toBuilder()
                     .setEntry(event.getEntry().toBuilder()
                             .clearLines()
@@ -55,6 +67,10 @@ public record Recall(History history) {
 
     public Recalled key(Party owner, Text key) {
         return history.key(owner, Names.text(Names.spell(RequestChecks.checkText(key))));
+    }
+
+    public static OrderId orderOf(RestoreHold hold) {
+        return requireNonNull(SealedOrder.orderOf(Names.merchant(hold.getMerchant()), hold.getSale()));
     }
 
     public static @Nullable OrderId orderOf(Write write) {

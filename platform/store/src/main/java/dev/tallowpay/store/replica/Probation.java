@@ -238,7 +238,8 @@ final class Probation implements Service {
             // It would wait for ever to compare with a group that has been closed.
             case DETACH -> replica.call(call, done);
             case RESERVE, PROBE -> done.accept(withheld(call));
-            case FENCE, FENCE_ALL, RECOUNT, TICK, MOVE, SEAL, ARCHIVED, CLOSE_GROUP -> done.accept(NOT_YET);
+            case FENCE, FENCE_ALL, RECOUNT, RESTORE_HOLD, TICK, MOVE, SEAL, ARCHIVED, CLOSE_GROUP ->
+                done.accept(NOT_YET);
         }
     }
 

@@ -6,11 +6,13 @@ import dev.tallowpay.store.api.StoreLimits;
 import dev.tallowpay.store.api.v4.CartLine;
 import dev.tallowpay.store.api.v4.Checkout;
 import dev.tallowpay.store.api.v4.Command;
+import dev.tallowpay.store.api.v4.Entry;
 import dev.tallowpay.store.api.v4.Key;
 import dev.tallowpay.store.api.v4.OrderLine;
 import dev.tallowpay.store.api.v4.Party;
 import dev.tallowpay.store.api.v4.Request;
 import dev.tallowpay.store.api.v4.Reserve;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Text;
 import dev.tallowpay.store.api.v4.Write;
 
@@ -105,6 +107,18 @@ public final class RequestChecks {
                 .mapToLong(line -> Integer.toUnsignedLong(line.getQuantity()))
                 .sum();
         InvalidRequest.unless(units <= Integer.MAX_VALUE, "a quantity is out of range");
+    }
+
+    public static void check(RestoreHold hold) {
+        Entry sale = hold.getSale();
+        Parties.keyOf(Names.merchant(hold.getMerchant()));
+        Parties.keyOf(sale.getCounterparty());
+        checkRole(sale.getCounterparty().hasShopper());
+        checkTime(sale.getTimeMs());
+        checkAmount(sale.getHeldChange());
+        InvalidRequest.unless(
+                sale.getKind() == Entry.Kind.ORDER && sale.getHoldS() > 0 && sale.getChange() == 0 && !sale.hasKey(),
+                "it is no held order");
     }
 
     public static long totalOf(Checkout checkout) {

@@ -156,8 +156,8 @@ public final class SavedState implements AutoCloseable {
     }
 
     /**
-     * Visits every entry of that time or later, and some earlier ones, each with its owner's subject. Do not go by their
-     * times or serials, which blocks shorten.
+     * Visits every entry of that time or later, and some earlier ones, each with its owner's subject. A serial that follows
+     * from the key may be left out.
      */
     public void entriesSince(
             long timeMs,
@@ -168,7 +168,12 @@ public final class SavedState implements AutoCloseable {
         SavedBlocks.since(timeMs, own(recollections), checkpoint, historyName(), segments, block -> {
             for (OwnerHistory owner : block.getOwnersList()) {
                 String subject = Names.subject(owner.getOwner());
-                owner.getEntriesList().forEach(entry -> visitor.accept(subject, entry));
+                owner.getEntriesList()
+                        .forEach(entry -> visitor.accept(
+                                subject,
+                                entry.toBuilder()
+                                        .setTimeMs(block.getBaseMs() + entry.getTimeMs())
+                                        .build()));
             }
         });
         // The open segment has nothing of a slot that is frozen or has left.
@@ -194,8 +199,16 @@ public final class SavedState implements AutoCloseable {
                         notice.getEntry().getChange() + notice.getEntry().getHeldChange()));
     }
 
-    /** Visits the notices that carry those amounts. */
-    public void noticesInTransit(int destination, ByteString itsRecollection, Consumer<Notice> visitor) {
+    /** Visits the entries that are on their way to any other shard, each with its owner's subject. */
+    public void entriesInTransit(List<ByteString> recollections, BiConsumer<String, Entry> visitor) {
+        partners()
+                .forEach(other -> noticesInTransit(
+                        other,
+                        recollections.get(other),
+                        notice -> visitor.accept(Names.subject(notice.getTo()), notice.getEntry())));
+    }
+
+    private void noticesInTransit(int destination, ByteString itsRecollection, Consumer<Notice> visitor) {
         Mark received = Records.parse(Recollection.parser(), itsRecollection)
                 .getReceivedList()
                 .getLast();

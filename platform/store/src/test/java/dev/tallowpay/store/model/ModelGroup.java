@@ -107,7 +107,7 @@ public final class ModelGroup {
             }
 
             case SEAL, ARCHIVED -> {}
-            case PROBE, ACCEPT_LOSS, FENCE_ALL, RECOUNT, MOVE, DETACH, CLOSE_GROUP, KIND_NOT_SET ->
+            case PROBE, ACCEPT_LOSS, FENCE_ALL, RECOUNT, RESTORE_HOLD, MOVE, DETACH, CLOSE_GROUP, KIND_NOT_SET ->
                 throw new IllegalArgumentException(command.getKindCase() + " is not modelled");
         }
         return answer.build();

@@ -11,8 +11,8 @@ import static dev.tallowpay.store.state.Build.tick;
 import static dev.tallowpay.store.state.Build.transfer;
 import static dev.tallowpay.store.state.Build.write;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tallowpay.store.api.AcceptLoss;
 import dev.tallowpay.store.api.SaleLines;
 import dev.tallowpay.store.api.StoreLimits;
@@ -21,10 +21,13 @@ import dev.tallowpay.store.api.v4.Command;
 import dev.tallowpay.store.api.v4.Recount;
 import dev.tallowpay.store.api.v4.Rejection;
 import dev.tallowpay.store.api.v4.Request;
+import dev.tallowpay.store.api.v4.RestoreHold;
 import dev.tallowpay.store.api.v4.Seal;
 import dev.tallowpay.store.api.v4.Write;
+import dev.tallowpay.store.cut.HeldOrders;
 import dev.tallowpay.store.cut.SalesCount;
 import dev.tallowpay.store.history.SavedBlocks;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -220,19 +223,58 @@ class RecountTest {
         assertThat(shoppers.balance(SHOPPER)).as("the charge that was lost").isEqualTo(7);
     }
 
-    /** A known issue: see journal/bugs/store-holds-after-accept-loss.md. */
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aHoldThatItsMerchantHasLostExpiresOnceAndOnTime(boolean sealed, boolean recountFirst) throws IOException {
+        setStock(1);
+        Path unsold = copy(merchants);
+        seal();
+        hold();
+        long expiresMs = nowMs + 86_400_000;
+        if (sealed) {
+            seal();
+        }
+        lose(merchants, unsold);
+        if (recountFirst) {
+            recount();
+        }
+
+        List<Request> restoring = lostHolds();
+        restoring.forEach(merchants::ask);
+        seal();
+        restoring.forEach(merchants::ask);
+        if (!recountFirst) {
+            recount();
+        }
+
+        passTo(expiresMs - 1);
+        assertThat(stock()).isZero();
+        passTo(expiresMs);
+        merchants.settleWith(shoppers);
+        assertThat(shoppers.balance(SHOPPER)).isZero();
+        assertThat(stock()).isOne();
+        assertThat(lostHolds()).isEmpty();
+    }
+
     @Test
-    void expectedToFailAHoldThatItsMerchantHasLostStillExpires() throws IOException {
+    void aLostHoldWhoseShopperKnowsOfItsEndStaysAway() throws IOException {
         setStock(1);
         Path unsold = copy(merchants);
         hold();
-        lose(merchants, unsold);
-        recount();
-        nowMs += 86_400_000;
-        passTenMinutes();
+        merchants.decide(write(MERCHANT, "void", Write.newBuilder().setVoidHold(order(SHOPPER, "held"))));
         merchants.settleWith(shoppers);
+        lose(merchants, unsold);
 
-        assertThatThrownBy(() -> assertThat(shoppers.balance(SHOPPER)).isZero()).hasMessageContaining("but was: -7L");
+        assertThat(lostHolds()).isEmpty();
+    }
+
+    @Test
+    void aHoldOnItsWayIsNotLost() throws IOException {
+        shoppers.decide(changed(
+                transfer(SHOPPER, "held", MERCHANT, 7),
+                write -> write.getCheckoutBuilder().setHoldS(60)));
+
+        assertThat(lostHolds()).isEmpty();
     }
 
     @Test
@@ -298,23 +340,41 @@ class RecountTest {
     }
 
     private List<Sales> count(Recount products, OutputStream lines) throws IOException {
+        return onACut(
+                (state, recollections, folder) -> SalesCount.of(products, state, recollections, in(folder), lines));
+    }
+
+    /** As the operator's command finds them. */
+    private List<Request> lostHolds() throws IOException {
+        var lines = new ByteArrayOutputStream();
+        var held = new ByteArrayOutputStream();
+        onACut((state, recollections, folder) -> {
+            Sales listed = HeldOrders.list(state, recollections, in(folder), folder);
+            Files.copy(folder.resolve(SaleLines.FILE), lines);
+            Files.copy(folder.resolve(SaleLines.HELD_FILE), held);
+            return listed;
+        });
+        RestoreHold only = RestoreHold.parseDelimitedFrom(new ByteArrayInputStream(held.toByteArray()));
+        List<Request> lost = new ArrayList<>();
+        SaleLines.match(
+                chunks -> chunks.accept(ByteBuffer.wrap(lines.toByteArray())),
+                3,
+                (_, _) -> lost.add(command(Command.newBuilder().setRestoreHold(only))));
+        return lost;
+    }
+
+    private interface Listing {
+        Sales of(SavedState state, List<ByteString> recollections, Path folder) throws IOException;
+    }
+
+    private List<Sales> onACut(Listing listing) throws IOException {
         Path ofShoppers = copy(shoppers);
         Path ofMerchants = copy(merchants);
         try (SavedState first = SavedState.open(ofShoppers, 0, 2);
                 SavedState second = SavedState.open(ofMerchants, 1, 2)) {
             return List.of(
-                    SalesCount.of(
-                            products,
-                            first,
-                            List.of(first.recollectionOf(0), second.recollectionOf(0)),
-                            in(ofShoppers),
-                            lines),
-                    SalesCount.of(
-                            products,
-                            second,
-                            List.of(first.recollectionOf(1), second.recollectionOf(1)),
-                            in(ofMerchants),
-                            lines));
+                    listing.of(first, List.of(first.recollectionOf(0), second.recollectionOf(0)), ofShoppers),
+                    listing.of(second, List.of(first.recollectionOf(1), second.recollectionOf(1)), ofMerchants));
         }
     }
 
@@ -362,7 +422,11 @@ class RecountTest {
     }
 
     private void passTenMinutes() {
-        nowMs += 600_000;
+        passTo(nowMs + 600_000);
+    }
+
+    private void passTo(long timeMs) {
+        nowMs = timeMs;
         List.of(shoppers, merchants)
                 .forEach(shard -> shard.ask(tick().toBuilder().setAfterMs(nowMs).build()));
     }

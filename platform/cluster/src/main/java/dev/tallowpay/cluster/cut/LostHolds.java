@@ -1,0 +1,65 @@
+package dev.tallowpay.cluster.cut;
+
+import dev.tallowpay.cluster.Cluster;
+import dev.tallowpay.store.api.Names;
+import dev.tallowpay.store.api.Placement;
+import dev.tallowpay.store.api.SaleLines;
+import dev.tallowpay.store.api.SaleLines.Sale;
+import dev.tallowpay.store.api.v4.Entry;
+import dev.tallowpay.store.api.v4.RestoreHold;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Gives merchants the held orders back that only their shoppers still have, since only a merchant's group ends a hold. It may
+ * be interrupted and repeated. See journal/bugs/store-holds-after-accept-loss.md.
+ *
+ * @param giveUp do without them if history cannot be read
+ */
+record LostHolds(Cluster cluster, boolean giveUp, Consumer<String> report) {
+    void restore() throws IOException {
+        List<RestoreHold> lost = find();
+        if (lost.isEmpty()) {
+            return;
+        }
+        Groups groups = new Groups(cluster);
+        Placement placement = Placement.of(cluster.slotTable());
+        for (RestoreHold hold : lost) {
+            groups.ask(placement.shardOf(Names.subject(Names.merchant(hold.getMerchant()))), "restore-hold", hold);
+        }
+        report.accept("Held orders that were lost, and are back with their merchants: %s.".formatted(lost.size()));
+    }
+
+    private List<RestoreHold> find() throws IOException {
+        try {
+            return Cuts.with(cluster, Set.of(), this::findIn);
+        } catch (IOException e) {
+            if (!giveUp) {
+                throw e;
+            }
+            report.accept("Any held orders that were lost stay held: " + e.getMessage());
+            return List.of();
+        }
+    }
+
+    private List<RestoreHold> findIn(Cut cut) throws IOException {
+        SaleLists lists = SaleLists.of(cut, "list-held");
+        Set<Sale> unmatched = new HashSet<>();
+        SaleLines.match(lists, lists.passes(), (order, _) -> unmatched.add(order));
+        List<RestoreHold> lost = new ArrayList<>();
+        if (!unmatched.isEmpty()) {
+            lists.readHeld(cluster.dir().resolve("held-" + cut.id()), hold -> {
+                Entry sale = hold.getSale();
+                if (unmatched.remove(
+                        Sale.ofOrder(hold.getMerchant(), sale.getCounterparty().getShopper(), sale.getSerial()))) {
+                    lost.add(hold);
+                }
+            });
+        }
+        return lost;
+    }
+}

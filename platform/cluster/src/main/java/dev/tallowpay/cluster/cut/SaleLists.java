@@ -1,0 +1,85 @@
+package dev.tallowpay.cluster.cut;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tallowpay.rpc.ConsoleClient;
+import dev.tallowpay.store.api.SaleLines;
+import dev.tallowpay.store.api.cut.Sales;
+import dev.tallowpay.store.api.v4.RestoreHold;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** The {@link SaleLines} that the groups of a cut have written, by group. */
+record SaleLists(Cut cut, Map<Integer, Sales> parts) implements SaleLines.Lists {
+    /** So many take at most 40 MB of heap. */
+    private static final int PASS_BYTES = 8 << 20;
+
+    static SaleLists of(Cut cut, String command, String... details) throws IOException {
+        return new SaleLists(cut, Shards.each(cut.groups(), group -> {
+            Sales sales = Sales.getDefaultInstance();
+            while (!sales.getFinished()) {
+                sales = Sales.parseFrom(cut.confront(group, command, details));
+            }
+            return sales;
+        }));
+    }
+
+    boolean anyInTransit() {
+        return parts.values().stream().anyMatch(Sales::getInTransit);
+    }
+
+    long passes() {
+        return Math.ceilDiv(
+                parts.values().stream().mapToLong(Sales::getListBytes).sum(), PASS_BYTES);
+    }
+
+    @Override
+    public void read(Consumer<ByteBuffer> chunks) throws IOException {
+        readFiles(SaleLines.FILE, Sales::getListBytes, chunks::accept);
+    }
+
+    /** Visits the payments of held orders. They may not fit in memory, so they pass through that file. */
+    void readHeld(Path scratch, Consumer<RestoreHold> visitor) throws IOException {
+        try (FileChannel file = FileChannel.open(scratch, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE)) {
+            readFiles(SaleLines.HELD_FILE, Sales::getHeldBytes, chunk -> {
+                while (chunk.hasRemaining()) {
+                    file.write(chunk);
+                }
+            });
+            InputStream payments = new BufferedInputStream(Channels.newInputStream(file.position(0)));
+            for (RestoreHold next = RestoreHold.parseDelimitedFrom(payments);
+                    next != null;
+                    next = RestoreHold.parseDelimitedFrom(payments)) {
+                visitor.accept(next);
+            }
+        }
+    }
+
+    private interface Chunks {
+        void take(ByteBuffer chunk) throws IOException;
+    }
+
+    private void readFiles(String name, ToLongFunction<Sales> bytes, Chunks chunks) throws IOException {
+        for (Map.Entry<Integer, Sales> part : parts.entrySet()) {
+            try (ConsoleClient console = cut.connect(part.getKey())) {
+                for (long offset = 0; offset < bytes.applyAsLong(part.getValue()); ) {
+                    ByteBuffer chunk = cut.read(console, part.getKey(), name, offset);
+                    offset += chunk.remaining();
+                    chunks.take(chunk);
+                }
+            }
+        }
+    }
+}

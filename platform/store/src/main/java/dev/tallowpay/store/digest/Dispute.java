@@ -15,7 +15,7 @@ public final class Dispute {
         return about;
     }
 
-    /** @param stateGivenUp a peer's state will take its place */
+    /** A state that is given up takes its dispute along. */
     public void follow(Verdict verdict, boolean stateGivenUp) {
         Optional<Digest> now = verdict.disputed()
                 .or(() -> about.filter(open -> verdict.upheld().stream().noneMatch(shared -> settles(shared, open))))

@@ -25,3 +25,16 @@ Two things had to be safe among nodes of both builds:
 
 A waiter makes a third call only if a read has shown free units for it. While any wait, the ledger carries settlement to the merchant's shard out of turn, at most nine times in 250 ms.
 In `StockTest`, 200 buyers of 3 units get 197 declines in their first attempts, with no more than 200 reservations asked for.
+
+## On real processes
+
+One `small` cluster ran `1120b0c4`, and was then restarted node by node with this build. Format 5 came into force, the scans agreed, and the books balanced.
+
+| | Before | After |
+|---|---|---|
+| A buyer of the last unit, 2 ms after a replay | 17 of 20 declined | All 20 paid |
+| 300 units, repriced ten times (before by `PUT`) | 346 sold | 300 sold |
+| Stock after a `PUT` of 0 and an expiry | 1 | 0 |
+| 40 buyers of 5 units, one attempt each | 35 declined | 32 declined, and 3 got 429, whose cause was not traced |
+
+With only the gateway upgraded, a new price got 503 `refused`.

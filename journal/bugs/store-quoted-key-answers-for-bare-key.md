@@ -28,4 +28,6 @@ Using the log while it lasts [was tried](store-rebuilt-replica-forgets-padded-ke
 
 The converter uses all the evidence that there is: a shard that began after 0.3.0, a mark, a payment in the journal, and a bare key that is settled itself. No key written after the conversion is affected.
 
+A second, model-run reading of `71d69aa` confirmed the first step: its gateway reads the header in one place, `AttemptHeaders`, and keeps only what `Keys.parse` returns.
+
 **Test.** `OldCommandsTest.expectedToFailAKeyThatWasClosedInQuotesLeavesTheBareKeyOpen`. The argument is from the code of both releases; their stored bytes were not compared.

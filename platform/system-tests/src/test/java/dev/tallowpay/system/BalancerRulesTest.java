@@ -260,6 +260,9 @@ class BalancerRulesTest {
                         .as("none follows the longest deadline")
                         .hasSize(1);
             }
+            assertThat(Files.readAllLines(dir.resolve("tries.log")))
+                    .as("this known issue seems cured: expect no request to end at the frozen gateway")
+                    .contains(address);
 
             for (int key = 0; key < KEYS; key++) {
                 assertThat(outcomes(nginx.url(), "k" + key)).containsExactly("applied");
@@ -308,6 +311,7 @@ class BalancerRulesTest {
     @ParameterizedTest
     @CsvSource({
         "..%2F..%2F..%2Fx, 1, 1, 400, malformed_request",
+        "..%2F..%2F.unreadable?, 1, 1, 400, malformed_request",
         "x, 9000, 1, 414, target_too_long",
         "x, 1, 9000, 431, headers_too_large"
     })

@@ -22,4 +22,4 @@
 - **A second lost disk that stays away** [in the simulation](record-K2-replace-trusts-old-disk.md). Seed 963's failure did not come back: 1,000 seeds each with up to 10 s and 15 s away, and 4,000 each with the odd and the even losses away until the faults end.
   The core has changed since, so the seeds take other courses, and this does not show that the case is gone. The simulation still has neither ages nor watermarks.
 
-**Later.** After real power cuts of a young cluster, every watermark read as damaged: no sync had ever reached those files. A thread now syncs each after its first write, and within 5 s of any other. The power cuts were not repeated, and no test shows the sync.
+**Later.** After real power cuts of a young cluster, every watermark read as damaged: no sync had ever reached those files. A thread now syncs each after its first write, and within 5 s of any other. [A real power cut](store-watermark-outlasts-power-cut.md) now shows the sync.

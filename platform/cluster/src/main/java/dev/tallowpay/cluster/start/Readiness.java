@@ -98,7 +98,7 @@ public final class Readiness {
         if (!losses.isEmpty()) {
             throw new ClusterException(
                     String.join("\n", losses)
-                            + "\nIts data is an older copy, or was begun afresh. Put its newest data back, or restore all groups from one backup.");
+                            + "\nIts data is an older copy, or was begun afresh. Put its newest data back, or restore all groups from one backup. 'accept-loss' goes on with what an archive has of it.");
         }
     }
 

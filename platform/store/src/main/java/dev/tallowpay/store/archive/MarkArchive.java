@@ -1,6 +1,7 @@
 package dev.tallowpay.store.archive;
 
 import dev.tallowpay.archive.ObjectStore;
+import dev.tallowpay.control.state.StateMachine;
 import dev.tallowpay.control.wire.LogPosition;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -25,6 +26,7 @@ public final class MarkArchive {
 
     private LogPosition head = LogPosition.getDefaultInstance();
     private int followers = PER_FOLDER;
+    private volatile LogPosition added = LogPosition.getDefaultInstance();
 
     public MarkArchive(SegmentArchive archive) {
         this.archive = archive;
@@ -34,8 +36,16 @@ public final class MarkArchive {
         return archive.settings().isPresent();
     }
 
-    /** For one thread at a time, with marks that rise. */
-    public void add(LogPosition mark) throws IOException {
+    /** Whether it is beyond all that were added through this object. */
+    public boolean isNews(LogPosition mark) {
+        return StateMachine.isAhead(mark, added);
+    }
+
+    /** Does nothing unless it {@link #isNews}. */
+    public synchronized void add(LogPosition mark) throws IOException {
+        if (!isNews(mark)) {
+            return;
+        }
         if (followers < PER_FOLDER && mark.getTerm() == head.getTerm() && hasHead()) {
             archive.store().putOnce(folderAfter(nameOf(head)) + "/" + nameOf(mark), new byte[0]);
             followers++;
@@ -44,6 +54,7 @@ public final class MarkArchive {
             head = mark;
             followers = 0;
         }
+        added = mark;
     }
 
     /** The origin if there is none. Any thread may ask. */

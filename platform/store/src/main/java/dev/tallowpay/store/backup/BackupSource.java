@@ -25,6 +25,9 @@ public interface BackupSource {
     /** Reads the group's mark from the archive, and throws unless this replica leads with a history that has it. */
     void requireArchivedMark() throws IOException, InterruptedException;
 
+    /** Returns once the group's mark in the archive covers every write that was applied before. */
+    void archiveMark() throws IOException, InterruptedException;
+
     /** The newest that it has. */
     ClusterState view();
 

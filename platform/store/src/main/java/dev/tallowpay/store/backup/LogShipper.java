@@ -59,6 +59,8 @@ final class LogShipper {
         }
         source.tick(source.applied().timeMs() + 1);
         long through = source.applied().index();
+        // Or a group could go back unnoticed to before writes that the archive has.
+        source.archiveMark();
         while (end.index() < through) {
             Stretch stretch = gather(through);
             end = stretch.entries().isEmpty() ? beginTimeline() : upload(stretch);

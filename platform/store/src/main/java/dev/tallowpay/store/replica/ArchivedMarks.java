@@ -1,6 +1,5 @@
 package dev.tallowpay.store.replica;
 
-import dev.tallowpay.control.state.StateMachine;
 import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.rpc.Loop;
 import dev.tallowpay.store.archive.MarkArchive;
@@ -28,7 +27,6 @@ final class ArchivedMarks {
     private final Loop loop;
     private final Executor replica;
 
-    private LogPosition saved = LogPosition.getDefaultInstance();
     private long saveAtNanos;
     private boolean saving;
     private long readInTerm;
@@ -51,7 +49,7 @@ final class ArchivedMarks {
      * this only reads the archive, and tells {@code heard}.
      */
     void save(long term, LogPosition mark, Consumer<LogPosition> heard) {
-        boolean news = StateMachine.isAhead(mark, saved);
+        boolean news = archive.isNews(mark);
         boolean mustRead = readInTerm < term || (news && !justRead);
         justRead = false;
         if (mustRead) {
@@ -81,7 +79,6 @@ final class ArchivedMarks {
     private void add(LogPosition mark) {
         try {
             archive.add(mark);
-            replica.execute(() -> saved = mark);
         } catch (IOException e) {
             LOG.log(Level.WARNING, "Cannot save the group''s mark in the archive: {0}", e.getMessage());
         }

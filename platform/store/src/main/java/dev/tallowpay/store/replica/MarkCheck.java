@@ -40,7 +40,7 @@ final class MarkCheck {
                 .build();
     }
 
-    private static LogPosition toWire(EntryId entry) {
+    static LogPosition toWire(EntryId entry) {
         return LogPosition.newBuilder()
                 .setIndex(entry.index())
                 .setTerm(entry.term())

@@ -202,7 +202,8 @@ public final class Replica implements Role {
         ticker = new Ticker(loop);
         fitness = new Fitness(applier, reachability, diskWait, cold, intake, delivery, ticker);
         comparison = new Comparison(raft, peers, applier, intake, gate, reports, loop, metrics);
-        var marks = new ArchivedMarks(new MarkArchive(archive), loop, turns::post);
+        var markArchive = new MarkArchive(archive);
+        var marks = new ArchivedMarks(markArchive, loop, turns::post);
         probation = new Probation(
                 node, peers.self(), raft, watermark, marks, log::last, applier::status, intake::open, this::take);
         tickCommands = new Ticks(probation, peers.shard(), loop);
@@ -217,7 +218,7 @@ public final class Replica implements Role {
                 applier,
                 archiving,
                 () -> intake.open() && probation.trusted(),
-                new MarkArchive(archive),
+                markArchive,
                 watermark,
                 turns::post);
         backup = new ContinuousBackup(shipped, archive, folder, node.metrics());

@@ -3,6 +3,7 @@ package dev.tallowpay.store.replica;
 import dev.tallowpay.control.state.Cluster;
 import dev.tallowpay.control.wire.ClusterState;
 import dev.tallowpay.control.wire.Group;
+import dev.tallowpay.control.wire.LogPosition;
 import dev.tallowpay.raft.Raft;
 import dev.tallowpay.raft.Storage;
 import dev.tallowpay.raft.wire.Entry;
@@ -112,6 +113,15 @@ final class ShippedReplica implements BackupSource {
         });
         if (!whole.take()) {
             throw new IOException("this replica no longer leads, or lacks writes that the archive knows of");
+        }
+    }
+
+    @Override
+    public void archiveMark() throws IOException, InterruptedException {
+        LogPosition own = MarkCheck.toWire(watermark.latest());
+        if (marks.isNews(own)) {
+            requireArchivedMark();
+            marks.add(own);
         }
     }
 

@@ -163,6 +163,9 @@ final class LoggedGroup implements BackupSource, AutoCloseable {
     }
 
     @Override
+    public void archiveMark() {}
+
+    @Override
     public ClusterState view() {
         return view.orElse(ClusterState.getDefaultInstance());
     }

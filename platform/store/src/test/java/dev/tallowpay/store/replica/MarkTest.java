@@ -12,9 +12,11 @@ import dev.tallowpay.raft.RaftConfig;
 import dev.tallowpay.rpc.Reply;
 import dev.tallowpay.store.StoreSettings;
 import dev.tallowpay.store.state.Outcome;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -105,6 +107,35 @@ class MarkTest {
             assertThat(write(shard, "lost")).isEqualTo(Outcome.HISTORY_LOST);
             assertThat(backupIn(archive)).isEqualTo(before);
         }
+    }
+
+    @Test
+    void theArchivesMarkCoversEveryWriteOfItsLog(@TempDir Path archive) throws IOException {
+        try (TestShard shard = new TestShard(folder)) {
+            shard.archiveIn(archive);
+            for (String key : List.of("first", "second", "third")) {
+                writeAndMark(shard, key);
+                long written = shard.control.mark.getLastWrite().getIndex();
+                eventually()
+                        .ignoreExceptions()
+                        .until(() -> namesIn(archive, "log").anyMatch(name -> Long.parseLong(name[3]) >= written));
+
+                assertThat(namesIn(archive, "marks").map(name -> ~HexFormat.fromHexDigitsToLong(name[1])))
+                        .contains(written);
+            }
+        }
+    }
+
+    /** The parts of each object's name. */
+    private static Stream<String[]> namesIn(Path archive, String kind) {
+        return namesIn(archive.resolve("0000000000000001/0").resolve(kind).toFile());
+    }
+
+    private static Stream<String[]> namesIn(File file) {
+        File[] within = file.listFiles(each -> !each.isHidden());
+        return within == null
+                ? Stream.<String[]>of(file.getName().split("-", -1))
+                : Stream.of(within).flatMap(MarkTest::namesIn);
     }
 
     private static List<Path> backupIn(Path archive) throws IOException {
